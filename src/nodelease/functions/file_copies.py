@@ -38,10 +38,10 @@ def _load_memmap_copy(array: Any, path: object) -> Any:
     return copy
 
 
-def require_unchanged_memmaps(result: object) -> None:
-    """A copy that is the call's `result` may have changed, because the caller gets it."""
+def require_unchanged_memmaps() -> None:
+    """A copy that the call returns is no exception, because NumPy's functions return their `out`."""
     for array, path, checksum in _memmap_copies:
-        if array is not result and _compute_checksum(array) != checksum:
+        if _compute_checksum(array) != checksum:
             raise _create_write_error(path)
 
 

@@ -56,7 +56,7 @@ def run_call(request: bytes, load_call: Callable[[bytes], Any] = pickle.loads) -
         function, args, kwargs = load_call(data)
         try:
             value, exit_code = function(*args, **kwargs), 0
-            require_unchanged_memmaps(value)
+            require_unchanged_memmaps()
         except FailureValue as failure:
             value, exit_code = failure.value, 1
         return _VALUE + cloudpickle.dumps(value), exit_code
