@@ -214,6 +214,17 @@ def test_release_precedes_the_exit_and_the_parent_sees_no_difference(statement, 
 
 
 @needs_release
+def test_any_thread_takes_the_signal_after_a_group_stop():
+    """The release is not asserted: PTRACE_CONT can end the exit stop."""
+    with start_victim(START_THREAD) as (victim, pidfd), start_tracer(victim, pidfd):
+        os.kill(victim.pid, signal.SIGSTOP)
+        assert os.WIFSTOPPED(os.waitpid(victim.pid, os.WUNTRACED)[1])
+        victim.terminate()
+        os.kill(victim.pid, signal.SIGCONT)
+        assert victim.wait() == -signal.SIGTERM
+
+
+@needs_release
 def test_release_follows_a_signal_that_an_untraced_thread_takes():
     with (
         start_victim(f"write_pages(); {START_THREAD}; {BLOCK_SIGTERM}") as (victim, pidfd),

@@ -166,7 +166,8 @@ def spool_outcome(cluster, client):
 
 
 def remove_owner(member):
-    return member.replace(uid=0, gid=0, uname="", gname="", deep=False)
+    member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
+    return member
 
 
 def main():
