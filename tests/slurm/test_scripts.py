@@ -209,14 +209,15 @@ def test_script_with_a_start_time_or_a_pbs_array_is_rejected(line):
     [
         ({"TimeLimit": "00:05:00"}, set()),
         ({"TimeLimit": "00:30:00"}, {"n2", "n3"}),
-        ({"TimeLimit": "00:20:00", "Deadline": "2190"}, set()),
-        ({"TimeLimit": "00:30:00", "Reservation": "beamtime"}, set()),
+        ({"TimeLimit": "00:20:00"}, set()),
+        ({"TimeLimit": "00:30:00", "Reservation": "beamtime"}, {"n1"}),
     ],
 )
 def test_time_limit_that_reaches_into_a_reservation_excludes_its_nodes(job_fields, expected_nodes):
     reservations = [
-        {"StartTime": "2200", "EndTime": "5800", "Nodes": "n[2-3]"},
-        {"StartTime": "100", "EndTime": "900", "Nodes": "n1"},
-        {"StartTime": "100", "EndTime": "5800", "Nodes": "(null)"},
+        {"ReservationName": "beamtime", "StartTime": "2200", "EndTime": "5800", "Nodes": "n[2-3]"},
+        {"ReservationName": "past", "StartTime": "100", "EndTime": "900", "Nodes": "n1"},
+        {"ReservationName": "license", "StartTime": "100", "EndTime": "5800", "Nodes": "(null)"},
     ]
-    assert list_reserved_nodes(job_fields, reservations, 1000) == expected_nodes
+    nodes = [{"NodeName": name} for name in ("n1", "n2", "n3")]
+    assert list_reserved_nodes(job_fields, nodes, reservations, 1000) == expected_nodes

@@ -266,7 +266,7 @@ class SlurmSystem:
     def read_requirements(self, job_id: str) -> ScriptRequirements:
         nodes = parse_records(show_records("nodes"), "NodeName")
         job, reservations = _read_job(job_id), parse_records(show_records("reservations"), "ReservationName")
-        reserved_nodes = list_reserved_nodes(job, reservations, time.time())
+        reserved_nodes = list_reserved_nodes(job, nodes, reservations, time.time())
         return compute_requirements(job, nodes, reserved_nodes, has_task_count=_has_task_count(job_id))
 
     def permit_script(self, key: str) -> None:

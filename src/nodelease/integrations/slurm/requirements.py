@@ -16,7 +16,6 @@ TASKS_PER_NODE_KEY = "NtasksPerN:B:S:C"
 # A running holder stays on such a node, but Slurm starts no job there.
 _UNAVAILABLE_STATE_PATTERN = re.compile(r"DOWN|DRAIN|FAIL|INVALID|NOT_RESPONDING|REBOOT")
 _RESERVED_STATE_PATTERN = re.compile(r"RESERVED|MAINT")
-MAX_START_DELAY_S = 60.0  # Assumed, from the choice of the nodes until the start of the job.
 _UNITS = {"": 1, "K": 2**10, "M": 2**20, "G": 2**30, "T": 2**40, "P": 2**50}
 
 
@@ -49,19 +48,37 @@ def compute_requirements(
     )
 
 
-def list_reserved_nodes(job: Fields, reservations: Iterable[Fields], now: float) -> set[str]:
-    """Return the nodes of the reservations into which the job's time limit reaches. `now` is Unix time."""
-    if _get_field(job, "Reservation"):
-        return set()
-    end_time = now + MAX_START_DELAY_S + parse_time_left(job["TimeLimit"])
-    end_time = min(end_time, parse_count(job, "Deadline") or end_time)
-    return {
-        name
+def list_reserved_nodes(
+    job: Fields, nodes: Iterable[Fields], reservations: Iterable[Fields], now: float
+) -> set[str]:
+    """Return the nodes that reservations keep from the job. `now` is Unix time."""
+    if own_names := _get_field(job, "Reservation"):
+        own = [r for r in reservations if r["ReservationName"] in own_names.split(",")]
+        if not own or any(_has_flag(r, "FLEX") or _has_flag(r, "ANY_NODES") for r in own):
+            return set()
+        return {node["NodeName"] for node in nodes} - _list_nodes(own)
+    end_time = now + parse_time_left(job["TimeLimit"])
+    return _list_nodes(
+        reservation
         for reservation in reservations
         if parse_count(reservation, "StartTime") < end_time and now < parse_count(reservation, "EndTime")
-        if (node_list := _get_field(reservation, "Nodes"))
-        for name in expand_host_list("Nodes", node_list)
-    }
+        if not _may_admit_jobs(reservation)
+    )
+
+
+def _may_admit_jobs(reservation: Fields) -> bool:
+    """Whether Slurm may let a job that has not named it run into it."""
+    is_open = _has_flag(reservation, "MAGNETIC") and _has_flag(reservation, "FLEX")
+    return is_open or bool(_get_field(reservation, "MaxStartDelay"))
+
+
+def _has_flag(reservation: Fields, flag: str) -> bool:
+    return flag in _get_field(reservation, "Flags").split(",")
+
+
+def _list_nodes(reservations: Iterable[Fields]) -> set[str]:
+    node_lists = (_get_field(reservation, "Nodes") for reservation in reservations)
+    return {name for node_list in node_lists if node_list for name in expand_host_list("Nodes", node_list)}
 
 
 def parse_count(fields: Fields, key: str) -> int:
