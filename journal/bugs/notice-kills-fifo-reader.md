@@ -8,6 +8,7 @@ was empty.
 **Cause.** A notice spared only the readers of anonymous pipes.
 
 **Fix.** It also spares and awaits a process that has opened, only for reading, a named pipe that a handler has open for writing.
+A walltime's warning [does not](warning-truncates-named-pipe.md).
 
 **Cost.** None. A reader whose pipe the handler opens only after the signal holds no descriptor yet, and is still signalled.
 

@@ -39,6 +39,7 @@ touch ready; sleep 600
 CHECKPOINT_CASES = {  # Test ID: (script, signal_target)
     "wrapper_without_handler": ("$PYTHON handler.py > checkpoint; true", "all"),
     "shell_pipeline": ("$PYTHON handler.py | cat | cat > checkpoint", "all"),
+    "pipeline_with_gzip": ("$PYTHON handler.py | gzip | gzip -d > checkpoint", "all"),
     "child_on_a_pipe": ("exec $PYTHON handler.py 'cat > checkpoint'", "all"),
     "foreground_child": (
         "trap 'printf state > checkpoint; exit' TERM; echo | (touch ready; sleep 600)",
@@ -69,6 +70,16 @@ pathlib.Path("result").write_text(first_line + file.read())
 """
 # It does not fork, because a shell then blocks signals, and looks like a handler.
 WRITER_SCRIPT = "echo first; until [ -e warned ]; do :; done; echo last"
+# It catches SIGTERM only to die, like a program in Go or Java.
+DYING_PROGRAM = """
+import os, pathlib, signal, sys, time
+signal.signal(signal.SIGTERM, lambda *_: os._exit(143))
+print("first", flush=True)
+pathlib.Path(sys.argv[1]).touch()
+while True:
+    time.sleep(0.01)
+"""
+DYING_READER = "$PYTHON dying ready"
 IGNORED_CLOSE_SCRIPT = """
 from nodelease.agent import ownership
 ownership.CLOSE_TIMEOUT_S = 600
@@ -194,19 +205,69 @@ def is_any_task_exiting(site):
             "exec $PYTHON reader <(trap 'echo saved; exit' TERM; sh -c 'echo first; exec sleep 600')",
             "first\nsaved\n",
         ),
+        (f"trap 'echo saved >result; exit 0' TERM; sleep 600 | cat | {DYING_READER}", "saved\n"),
     ],
-    ids=["standard_input", "argument", "named_pipe", "command_substitution", "writer_with_handler"],
+    ids=[
+        "standard_input",
+        "argument",
+        "named_pipe",
+        "command_substitution",
+        "writer_with_handler",
+        "reader_that_dies",
+    ],
 )
 def test_warning_does_not_truncate_the_input_of_a_handler(script, expected_text):
+    assert run_warned_script(script) == (0, expected_text)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "mkfifo pipe; $PYTHON dying started >pipe & sh counter <pipe",
+        "$PYTHON dying started | sort >result & until [ -e started ] && is_handler $!; do :; done; "
+        "touch ready; wait $!; wait $!",
+        pytest.param(
+            "$PYTHON dying started | sh counter",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a handler"),
+        ),
+    ],
+    ids=["named_pipe", "sort", "anonymous_pipe"],
+)
+def test_warning_that_kills_a_writer_is_no_success(script):
+    function = (
+        "is_handler() { grep -qx sort /proc/$1/comm && grep -q 'SigCgt:.*[4-7c-f]...$' /proc/$1/status; }"
+    )
+    assert run_warned_script(f"{function}; trap : TERM; {script}")[0] != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a warning spares no reader of a named pipe")
+def test_warning_spares_the_reader_of_a_handlers_named_pipe():
+    script = (
+        "mkfifo pipe; sh counter <pipe & exec 3>pipe; trap 'warned=1' TERM; echo first >&3; "
+        "until [ $warned ]; do :; done; exec 3>&-; wait $!"
+    )
+    assert run_warned_script(script)[0] == 0
+
+
+def run_warned_script(script):
+    """Send the warning once the file `ready` exists. Return the exit code and the text of `result`."""
+
     async def run_command():
         async with open_patched_site(WARNING_SCRIPT) as site:
-            (site.work_directory / "reader").write_text(READER_PROGRAM)
-            (site.work_directory / "writer").write_text(WRITER_SCRIPT)
-            (site.work_directory / "script").write_text(f"PYTHON={sys.executable}; {script}")
+            for name, text in {
+                "reader": READER_PROGRAM,
+                "writer": WRITER_SCRIPT,
+                "dying": DYING_PROGRAM,
+                "counter": "read line; : >ready; while read line; do :; done",
+                "result": "",
+                "script": f"PYTHON={sys.executable}; {script}",
+            }.items():
+                (site.work_directory / name).write_text(text)
             grant_command(site, "exec bash script")
             await site.wait_for_files("ready")
             site.process.send_signal(signal.SIGUSR2)
-            await site.scheduler.receive(NodeReport, exit_code=0)
-            assert (site.work_directory / "result").read_text() == expected_text
+            while (report := await site.scheduler.receive(NodeReport)).exit_code is None:
+                pass
+            return report.exit_code, (site.work_directory / "result").read_text()
 
-    asyncio.run(run_command())
+    return asyncio.run(run_command())

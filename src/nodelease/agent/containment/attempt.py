@@ -1,6 +1,7 @@
 """What an init knows about one attempt, and the outcome that follows from it."""
 
 import signal
+from collections.abc import Callable
 
 from msgspec import Struct, field
 
@@ -31,7 +32,9 @@ class Attempt(Struct, eq=False):
     captures: dict[str, OutputCapture] = field(default_factory=dict)  # By stream.
     # (reader, writer). The init keeps the writer, so that the exit wakes it once, and not for each pipe too.
     pipes: list[tuple[int, int]] = field(default_factory=list)
-    awaited_pidfds: set[int] = field(default_factory=set)  # Of processes that may still write a checkpoint.
+    # The pids, by pidfd, of the processes that may still write a checkpoint.
+    awaited_pidfds: dict[int, int] = field(default_factory=dict)
+    on_awaited_exit: Callable[[int], None] | None = None  # Gets the pid of each of those that exits.
     filter_wait: FilterWait | None = None  # Set by the main process's own exit.
     signal_kind: OutcomeKind | None = None  # Set by a signal that reached the main process or a filter.
     kill_kind: OutcomeKind | None = None  # Set by SIGKILL.

@@ -201,7 +201,7 @@ class _Init:
             elif descriptor in supervisor.worker_attempts:
                 answered_attempts.append(supervisor.worker_attempts[descriptor])
             elif descriptor in supervisor.awaiting_attempts:
-                supervisor.close_pidfd(descriptor)
+                supervisor.handle_awaited_exit(descriptor)
             elif descriptor == self._step_requests.descriptor:
                 self._step_requests.serve_request()
             else:

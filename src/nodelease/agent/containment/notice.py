@@ -2,13 +2,15 @@
 
 A handler needs its helpers to write a checkpoint, so even the target "all" spares two kinds: the server of a
 FUSE mount, such as that of a container's image, and a process without a handler that reads a handler's pipe.
-The exit code counts after a warning, so that also spares the processes that write a handler's input.
+The exit code counts after a warning, so that also spares the processes that write a handler's input, until
+that handler has exited.
 """
 
 import contextlib
 import os
 import re
 import signal
+from collections import Counter, defaultdict
 
 from nodelease.agent.containment.process_table import (
     Process,
@@ -21,15 +23,36 @@ from nodelease.agent.containment.process_table import (
 from nodelease.agent.containment.supervisor import Supervisor
 from nodelease.agent.effects import SignalProcesses
 from nodelease.launch.output_filters import find_input_pipes, find_written_targets, list_descriptor_paths
-from nodelease.linux import read_proc_file
+from nodelease.linux import read_proc_file, read_process_stat
 from nodelease.protocol.attempts import OutcomeKind
 from nodelease.protocol.clock import read_clock_s
 
 STOP_TIMEOUT_S = 0.1
 
 _FUSE_DEVICE = "/dev/fuse"
+_CLEANUP_PROGRAMS = ("gzip", "sort", "xz")  # They catch a signal only to delete their files before they die.
 _DESCRIPTOR_PATH_PATTERN = re.compile(rb"/(?:dev|proc/self)/fd/(\d+)")
+_STAT_START_TIME = 19  # An index among the fields after the name.
 _STOP_SIGNALS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)  # SIGCONT discards them.
+
+_InputWriters = dict[int, set[Process]]  # By the pid of the handler whose input they write.
+
+
+class _DeferredSignal:
+    """Signals a spared writer once its handlers have exited, since a shell with a trap may wait for it."""
+
+    def __init__(self, input_writers: _InputWriters, signal_number: int) -> None:
+        self._input_writers = input_writers
+        self._signal_number = signal_number
+        self._handler_counts = Counter(each for writers in input_writers.values() for each in writers)
+        self._start_times = {each: _read_start_time(each) for each in self._handler_counts}
+
+    def handle_exit(self, handler_pid: int) -> None:
+        for writer in self._input_writers.pop(handler_pid, ()):
+            self._handler_counts[writer] -= 1
+            # Its pid may have been reused.
+            if not self._handler_counts[writer] and _read_start_time(writer) == self._start_times[writer]:
+                send_signal(writer.pid, self._signal_number)
 
 
 class Notice:
@@ -100,9 +123,10 @@ class Notice:
         attempt.signal_kind, signal_number = self._signal_kind, self._signal_number
         processes = self._processes.get(attempt.tag, [])
         if len(processes) > 1:
-            signalled_pids, awaited_pids = _select_processes(
+            signalled_pids, awaited_pids, input_writers = _select_processes(
                 main_pid, processes, signal_number, is_warning=self._signal_kind is None
             )
+            attempt.on_awaited_exit = _DeferredSignal(input_writers, signal_number).handle_exit
         else:
             is_leader = bool(processes) and processes[0].group_id == main_pid
             signalled_pids, awaited_pids = [-main_pid if is_leader else main_pid], []
@@ -117,21 +141,22 @@ class Notice:
 
 def _select_processes(
     main_pid: int, processes: list[Process], signal_number: int, *, is_warning: bool
-) -> tuple[list[int], list[int]]:
-    """Return the pids to signal, of which a negative one is a process group, and the pids to await."""
-    targets = {each.pid: _read_descriptor_targets(each) for each in processes}
-    spared_pids = {pid for pid in targets if pid != main_pid and _FUSE_DEVICE in targets[pid].values()}
+) -> tuple[list[int], list[int], _InputWriters]:
+    """Return the pids to signal, of which a negative one is a process group, the pids to await, and the
+    processes that are spared only as the writers of a handler's input."""
+    paths = {each.pid: list_descriptor_paths(each.proc_pid) for each in processes}
+    spared_pids = {pid for pid in paths if pid != main_pid and _FUSE_DEVICE in map(_read_link, paths[pid])}
     candidates = [each for each in processes if each.pid not in spared_pids]
-    writers = [each for each in candidates if is_signal_handled(each.proc_pid, signal_number)]
-    readers = [each for each in candidates if each.pid != main_pid and each not in writers]
-    if is_warning and readers:
-        spared_pids |= _select_input_writers(writers, readers)
-    for writer in writers:  # It grows, along a pipeline.
-        outputs = find_written_targets(list_descriptor_paths(writer.proc_pid)) if readers else set()
-        helpers = [reader for reader in readers if _is_pipe_reader(reader, targets[reader.pid], outputs)]
-        readers = [reader for reader in readers if reader not in helpers]
-        spared_pids.update(helper.pid for helper in helpers)
-        writers += helpers
+    catchers = {each for each in candidates if is_signal_handled(each.proc_pid, signal_number)}
+    handlers = {each for each in catchers if not _is_cleanup_program(each)}
+    others = [each for each in candidates if each.pid != main_pid and each not in handlers]
+    # A spared reader turns the death of its writer into exit code 0, so a warning spares fewer.
+    readers = [each for each in others if not (is_warning and each in catchers)]
+    helpers = _select_helpers(handlers, readers, paths, is_anonymous_only=is_warning)
+    input_writers = _select_input_writers(handlers, others, paths) if is_warning and others else {}
+    input_writers = {pid: writers - helpers for pid, writers in input_writers.items()}
+    spared_writers = set().union(*input_writers.values())
+    spared_pids.update(each.pid for each in helpers | spared_writers)
     members = {each.pid for each in processes if each.group_id == main_pid}
     other_pids = [each.pid for each in processes if each.pid not in spared_pids and each.pid != main_pid]
     # Only a signal to the group also reaches a process that was forked after `processes` were listed.
@@ -139,44 +164,71 @@ def _select_processes(
         signalled_pids = [-main_pid, *(pid for pid in other_pids if pid not in members)]
     else:
         signalled_pids = [main_pid, *other_pids]
-    return signalled_pids, [each.pid for each in writers if each.pid != main_pid]
+    awaited_pids = [each.pid for each in (catchers - spared_writers) | helpers if each.pid != main_pid]
+    return signalled_pids, awaited_pids, input_writers
 
 
-def _select_input_writers(handlers: list[Process], others: list[Process]) -> set[int]:
-    """Return the pids of `others` whose death would look like the end of a handler's input.
+def _select_helpers(
+    handlers: set[Process], readers: list[Process], paths: dict[int, list[str]], *, is_anonymous_only: bool
+) -> set[Process]:
+    """Return the `readers` of a handler's pipe, and so on along a pipeline."""
+    descriptors: defaultdict[str, list[tuple[Process, str]]] = defaultdict(list)  # By target.
+    for reader in readers if handlers else ():
+        for path in paths[reader.pid]:
+            descriptors[_read_link(path)].append((reader, path))
+    helpers: set[Process] = set()
+    writers = handlers
+    while writers and descriptors:
+        outputs = find_written_targets([path for each in writers for path in paths[each.pid]])
+        if is_anonymous_only:
+            outputs = {target for target in outputs if target.startswith("pipe:")}
+        matches = [match for target in outputs for match in descriptors.pop(target, ())]
+        writers = {reader for reader, path in matches if find_input_pipes([path])} - helpers
+        helpers |= writers
+    return helpers
+
+
+def _select_input_writers(
+    handlers: set[Process], others: list[Process], paths: dict[int, list[str]]
+) -> _InputWriters:
+    """Return those of `others` whose death would look like the end of a handler's input.
 
     A shell runs a trap only after its command has ended. So the pipe of a command substitution does not
     count, and neither does a pipe that a handler writes to.
     """
-    paths = {each.pid: list_descriptor_paths(each.proc_pid) for each in (*handlers, *others)}
-    pipes = set()
-    for handler in handlers:
-        numbers = _DESCRIPTOR_PATH_PATTERN.findall(read_proc_file(f"{handler.proc_pid}/cmdline"))
-        argument_paths = [f"/proc/{handler.proc_pid}/fd/{number.decode()}" for number in numbers]
-        pipes |= find_input_pipes(paths[handler.pid]) | find_input_pipes(
-            argument_paths, is_any_descriptor=True
-        )
-    if not pipes:  # The rest reads every descriptor of every process.
-        return set()
+    inputs = {each.pid: _find_handler_inputs(each, paths[each.pid]) for each in handlers}
+    if not any(inputs.values()):  # The rest reads every descriptor of every process.
+        return {}
     handled_pipes = find_written_targets([path for each in handlers for path in paths[each.pid]])
-    targets = {each.pid: find_written_targets(paths[each.pid]) - handled_pipes for each in others}
-    writer_pids: set[int] = set()
-    while new_pids := {pid for pid in targets.keys() - writer_pids if targets[pid] & pipes}:
-        writer_pids |= new_pids
-        pipes = find_input_pipes([path for pid in new_pids for path in paths[pid]], is_any_descriptor=True)
-    return writer_pids
+    writers_by_pipe: defaultdict[str, set[Process]] = defaultdict(set)
+    for process in others:
+        for target in find_written_targets(paths[process.pid]) - handled_pipes:
+            writers_by_pipe[target].add(process)
+    input_writers: _InputWriters = {}
+    for pid, pipes in inputs.items():
+        writers = input_writers[pid] = set()
+        while new_writers := {each for pipe in pipes for each in writers_by_pipe[pipe]} - writers:
+            writers |= new_writers
+            writer_paths = [path for each in new_writers for path in paths[each.pid]]
+            pipes = find_input_pipes(writer_paths, is_any_descriptor=True)
+    return input_writers
 
 
-def _read_descriptor_targets(process: Process) -> dict[str, str]:
-    targets = {}
+def _find_handler_inputs(handler: Process, paths: list[str]) -> set[str]:
+    numbers = _DESCRIPTOR_PATH_PATTERN.findall(read_proc_file(f"{handler.proc_pid}/cmdline"))
+    argument_paths = [f"/proc/{handler.proc_pid}/fd/{number.decode()}" for number in numbers]
+    return find_input_pipes(paths) | find_input_pipes(argument_paths, is_any_descriptor=True)
+
+
+def _is_cleanup_program(process: Process) -> bool:
+    return os.path.basename(_read_link(f"/proc/{process.proc_pid}/exe")) in _CLEANUP_PROGRAMS
+
+
+def _read_start_time(process: Process) -> list[bytes]:
+    return read_process_stat(str(process.proc_pid))[_STAT_START_TIME : _STAT_START_TIME + 1]
+
+
+def _read_link(path: str) -> str:
     with contextlib.suppress(OSError):
-        for name in os.listdir(f"/proc/{process.proc_pid}/fd"):
-            with contextlib.suppress(OSError):
-                targets[name] = os.readlink(f"/proc/{process.proc_pid}/fd/{name}")
-    return targets
-
-
-def _is_pipe_reader(process: Process, targets: dict[str, str], outputs: set[str]) -> bool:
-    """Return whether one of `outputs` is an anonymous or named pipe that `process` reads."""
-    paths = [f"/proc/{process.proc_pid}/fd/{name}" for name, target in targets.items() if target in outputs]
-    return bool(find_input_pipes(paths))
+        return os.readlink(path)
+    return ""

@@ -1,6 +1,6 @@
 """Kills and reaps the processes of an init's attempts, and decides when an attempt has ended."""
 
-import contextlib
+import errno
 import math
 import os
 import select
@@ -29,6 +29,7 @@ from nodelease.protocol.attempts import AttemptId, OutcomeKind
 from nodelease.protocol.clock import read_clock_s
 
 _WAIT_OPTIONS = os.WNOHANG | os.WUNTRACED
+_REAPED_ERRNOS = (errno.ESRCH, errno.EINVAL, errno.ENOENT)  # Of pidfd_open, by the kernel's version.
 _FAILED_EXEC_EXIT_CODE = 127  # Of posix_spawn's child. Only the thread that called it knows the cause.
 
 
@@ -119,13 +120,23 @@ class Supervisor:
     def await_processes(self, attempt: Attempt, pids: list[int]) -> None:
         """Keep `attempt` from ending before `pids` have exited."""
         for pid in pids:
-            with contextlib.suppress(OSError):
-                attempt.awaited_pidfds.add(pidfd := linux.open_pidfd(pid))
+            try:
+                pidfd = linux.open_pidfd(pid)
+                attempt.awaited_pidfds[pidfd] = pid
                 self.awaiting_attempts[pidfd] = attempt
                 self._poller.register(pidfd, select.POLLIN)
+            except OSError as error:
+                if error.errno in _REAPED_ERRNOS and attempt.on_awaited_exit is not None:
+                    attempt.on_awaited_exit(pid)
+
+    def handle_awaited_exit(self, pidfd: int) -> None:
+        attempt = self.awaiting_attempts[pidfd]
+        if attempt.on_awaited_exit is not None:
+            attempt.on_awaited_exit(attempt.awaited_pidfds[pidfd])
+        self.close_pidfd(pidfd)
 
     def close_pidfd(self, pidfd: int) -> None:
-        self.awaiting_attempts.pop(pidfd).awaited_pidfds.remove(pidfd)
+        del self.awaiting_attempts.pop(pidfd).awaited_pidfds[pidfd]
         self._poller.unregister(pidfd)
         os.close(pidfd)
 
