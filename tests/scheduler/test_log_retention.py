@@ -56,3 +56,19 @@ def test_deleted_log_of_a_cancelled_job_is_an_error(start_cluster, retention_s):
             list_logs()[0].unlink()
         with pytest.raises(NodeleaseError, match="run_log_retention_s=3" if retention_s else "has no log"):
             client.read_job_logs("job")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a silent rank has no file either")
+def test_deleted_log_of_a_timed_out_job_is_an_error(start_cluster):
+    cluster = start_cluster(1, 1, replicas=1, policy={"urgent_headroom_nodes": 0})
+
+    def list_logs():
+        return list(cluster.state_directory.glob("**/runs/*/*.log"))
+
+    with Client(cluster.client_config_path) as client:
+        client.submit_job(["sh", "-c", "echo line; exec sleep 600"], nodes=1, walltime_s=5, id="job")
+        client.wait_for_job("job", timeout_s=120)
+        wait_until(lambda: [path.read_text() for path in list_logs()] == ["line\n"], 120, "the log")
+        list_logs()[0].unlink()
+        with pytest.raises(NodeleaseError, match="has no log"):
+            client.read_job_logs("job")

@@ -76,7 +76,7 @@ def _locate_log(call: Call, run: Run, rank: int, restart: int | None) -> _LogFil
     ledger = call.scheduler.ledger
     path = Path(get_output_path(ledger, run, rank, restart))
     if is_former:
-        return _LogFile(path, b"", False, _explain_missing_logs(ledger, run, has_notice=False))
+        return _LogFile(path, b"", False, _explain_missing_logs(ledger, run, may_lack_file=False))
     # The file of an open rank can still grow, which would move the notice.
     if not record.rank_states or (state := record.rank_states[rank]) in OPEN_RANK_STATES:
         return _LogFile(path, b"", must_exist=False)
@@ -85,18 +85,19 @@ def _locate_log(call: Call, run: Run, rank: int, restart: int | None) -> _LogFil
     notice = format_loss_notice(record.output_errors.get(rank, ""))
     if state == "not_started":
         return _LogFile(path, notice, must_exist=False)
-    deletion_error = _explain_missing_logs(ledger, run, has_notice=bool(notice))
+    # An agent creates no file for a rank that has reached its walltime without output.
+    deletion_error = _explain_missing_logs(ledger, run, may_lack_file=bool(notice) or state == "timed_out")
     return _LogFile(path, notice, state == "exited" and not notice, deletion_error)
 
 
-def _explain_missing_logs(ledger: Ledger, run: Run, *, has_notice: bool) -> str:
-    """Return "" if a log of `run` may still appear, or if the notice of its loss explains its absence."""
+def _explain_missing_logs(ledger: Ledger, run: Run, *, may_lack_file: bool) -> str:
+    """Return "" if a log of `run` may still appear, or if it `may_lack_file` and has not expired."""
     if run.owner in ledger.open_runs or run.stopping_ranks or run.syncing_ranks:
         return ""
     retention_s = ledger.policy.run_log_retention_s
     if 0 < retention_s <= ledger.now_s - (run.record.end_time_s or 0.0):
         return f"the logs of {run.owner} have expired after run_log_retention_s={retention_s:g}"
-    return "" if has_notice else f"{run.owner} has no logs; they were deleted, or no node has written one"
+    return "" if may_lack_file else f"{run.owner} has no logs; they were deleted, or no node has written one"
 
 
 async def _read_in_thread(call: Call, read: Callable[[], ValueT]) -> ValueT:
