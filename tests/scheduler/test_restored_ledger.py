@@ -53,3 +53,40 @@ def test_restored_job_does_not_start_while_a_silent_node_may_run_it(silence_s):
     cluster.connect_agent(name)
     cluster.advance_time(5)
     assert cluster.get_run(job_id).state == "running"
+
+
+def restore_pending_request(deadline_s):
+    """Return the cluster, the request's id and the silent node that runs it, 10 s after a restore at 7 s."""
+    cluster = Cluster(2, urgent_headroom_nodes=0)
+    request_id = cluster.request_urgent(1, start_after_s=5, deadline_s=deadline_s)
+    backup = dict(cluster.store)
+    cluster.advance_time(7)
+    [name] = cluster.get_run(request_id).nodes
+    cluster.agents[name].is_muted = cluster.agents[name].is_unreachable = True
+    cluster.store = backup
+    restore_ledger(cluster)
+    return cluster, request_id, name
+
+
+def test_restored_request_does_not_start_while_a_silent_node_may_run_it():
+    cluster, request_id, name = restore_pending_request(deadline_s=300)
+    cluster.advance_time(5)
+    assert cluster.list_nodes_of(f"urgent:{request_id}") == [name]
+    cluster.agents[name].is_muted = cluster.agents[name].is_unreachable = False
+    cluster.connect_agent(name)
+    cluster.advance_time(5)
+    assert cluster.get_run(request_id).state == "running"
+
+
+@pytest.mark.parametrize(("deadline_s", "duration_s"), [(20, 1), (35, 15), (300, 30)])
+def test_dead_node_does_not_make_a_restored_request_miss_its_deadline(deadline_s, duration_s):
+    cluster, request_id, _ = restore_pending_request(deadline_s)
+    cluster.advance_time(duration_s)
+    assert cluster.get_run(request_id).state == "running"
+
+
+def test_new_request_after_a_restore_does_not_wait_for_a_silent_node():
+    cluster, old_id, _ = restore_pending_request(deadline_s=300)
+    request_id = cluster.request_urgent(1, priority=1)
+    cluster.advance_time(1)
+    assert (cluster.get_run(request_id).state, cluster.get_run(old_id).nodes) == ("running", [])

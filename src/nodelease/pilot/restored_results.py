@@ -4,6 +4,7 @@ An unfinished task's `DIRECTORY/ID` becomes `before-restore-ID.EPOCH` in its sta
 success, also a purged one, gets back the result that an earlier restore has moved there.
 """
 
+import asyncio
 import logging
 import os
 import re
@@ -15,10 +16,15 @@ from nodelease.pilot.publisher import MAX_REQUEST_ATTEMPT_COUNT, RECENT_LIST_NAM
 from nodelease.pilot.publisher_process import PublisherPool
 from nodelease.pilot.queue.states import IS_UNPURGED
 from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.publication import PublicationReply, PublicationRequest
 from nodelease.result_directories import STAGING_VARIABLE
+from nodelease.store.writer import FencedError
+
+RETRY_INTERVAL_S = 1.0
+RETRY_DURATION_S = 30.0  # For all failing directories together. The queue is not served meanwhile.
 
 _DISPLACED_PATTERN = re.compile(r"before-restore-([0-9]+)\.([0-9]+)")
 
@@ -35,13 +41,28 @@ class ResultRestorer:
         """Call it before `Restored` is appended, so that a successor repeats it."""
         if generation_base <= self._queue.generation_base:
             return
-        for directory, id_ranges in (await self._list_directories()).items():
+        directories = await self._restore_directories(await self._list_directories(), generation_base)
+        deadline_s = read_clock_s() + RETRY_DURATION_S  # One directory must not stop the queue.
+        while directories and read_clock_s() < deadline_s:
+            await asyncio.sleep(RETRY_INTERVAL_S)
+            directories = await self._restore_directories(directories, generation_base)
+
+    async def _restore_directories(
+        self, directories: dict[str, list[range]], generation_base: int
+    ) -> dict[str, list[range]]:
+        """Return the part of `directories` that has failed."""
+        failed_directories = {}
+        for directory, id_ranges in directories.items():
             try:
                 moves = await self._list_moves(directory, id_ranges, generation_base)
                 for start in range(0, len(moves), MAX_REQUEST_ATTEMPT_COUNT):
                     await self._apply_moves(directory, dict(moves[start : start + MAX_REQUEST_ATTEMPT_COUNT]))
-            except NodeleaseError as error:  # One directory must not stop the queue.
+            except FencedError:
+                raise
+            except NodeleaseError as error:
                 _logger.warning("cannot restore the results of %s: %s", directory, error)
+                failed_directories[directory] = id_ranges
+        return failed_directories
 
     async def _list_directories(self) -> dict[str, list[range]]:
         """Return the task ids by staging directory."""

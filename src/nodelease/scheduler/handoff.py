@@ -28,7 +28,7 @@ ANSWER_TIMEOUT_FRACTION = 2 / 3
 # A node whose latest round trip is older is probed again before the commit. The allowed age grows with
 # the handoff, as do its ordinary duration and the cost of the probes.
 MIN_PROOF_AGE_S, PROOF_AGE_PER_NODE_S, MAX_PROOF_AGE_S = 0.1, 0.001, 1.0
-RESTORED_JOB_INTERVAL_S = 1.0  # Between the checks of whether a job of a restored backup may start.
+RESTORED_JOB_INTERVAL_S = 1.0  # Between the checks of whether a run of a restored backup may start.
 PROBE_INTERVAL_FRACTION = 0.25  # Of a handoff's age or of its remaining time, whichever is less.
 
 
@@ -190,16 +190,27 @@ def finish_handoffs(ledger: Ledger, plan: Plan) -> None:
                 secured_count = len(handoff.ready) if is_in_time else 0
                 close_handoff(ledger, handoff)
                 refuse_request(ledger, run, secured_count)
-        elif handoff.is_complete and _may_have_unrecorded_ranks(ledger, demand):
-            ledger.timers.set("restored_jobs", ledger.now_s + RESTORED_JOB_INTERVAL_S, ledger.request_plan)
-        elif handoff.is_complete and not _reprobe_nodes(ledger, handoff, demand):
-            _commit_handoff(ledger, handoff, demand)
+        elif handoff.is_complete:
+            _commit_or_defer_handoff(ledger, handoff, demand)
+
+
+def _commit_or_defer_handoff(ledger: Ledger, handoff: Handoff, demand: Demand) -> None:
+    """A request keeps the end of its deadline for the last probe, substitutes and a failover."""
+    limit_time_s = min(demand.last_kill_time_s, demand.cutoff_time_s - 2 * handoff.stall_timeout_s)
+    check_time_s = ledger.now_s + RESTORED_JOB_INTERVAL_S
+    if check_time_s < limit_time_s and _may_have_unrecorded_ranks(ledger, demand):
+        ledger.timers.set("restored_jobs", check_time_s, ledger.request_plan)
+    elif not _reprobe_nodes(ledger, handoff, demand):
+        _commit_handoff(ledger, handoff, demand)
 
 
 def _may_have_unrecorded_ranks(ledger: Ledger, demand: Demand) -> bool:
-    """A job that is queued in a restored backup may have started since, on any node."""
+    """A run that waits in a restored backup may have started since, on any node.
+
+    No report shows a batch script, so waiting would not help its request.
+    """
     run, base, timeouts = ledger.open_runs.get(demand.id), ledger.generation_base, ledger.timeouts
-    if run is None or run.record.urgent or run.record.generation_base >= base:
+    if run is None or run.transfer or run.record.generation_base >= base:
         return False
     if ledger.now_s >= ledger.greeted_time_s + timeouts.node_lease_s + timeouts.lease_margin_s:
         return False  # A dead node must not stop the queue.
@@ -211,8 +222,8 @@ def commit_urgent_handoffs(ledger: Ledger) -> None:
     """Commit the complete handoffs of urgent requests by the latest plan, which must still be valid."""
     for handoff in list(ledger.handoffs.values()):
         demand = handoff.assignment.demand if handoff.assignment and handoff.is_complete else None
-        if demand and demand.kind == "urgent" and not _reprobe_nodes(ledger, handoff, demand):
-            _commit_handoff(ledger, handoff, demand)
+        if demand and demand.kind == "urgent":
+            _commit_or_defer_handoff(ledger, handoff, demand)
 
 
 def _reprobe_nodes(ledger: Ledger, handoff: Handoff, demand: Demand) -> bool:
