@@ -13,6 +13,10 @@ cluster shows the machine's `/tmp` and `/var/tmp`. The test is expected to fail.
 can see. A probe showed that on ext4, but not on a tmpfs, so it misses `/dev/shm` and many a `/tmp`. The kernel can also
 evict the entry at any time.
 
+**Failed attempt.** The init also searched the first 64 KiB of each file that the command names. The expected failure
+passed, and 9 other tests of private directories failed. Any path in a script or an input file then exposes the machine's
+entry, a computed path is still missed, and a hung file system would block the init.
+
 **Rejected.** Mounting the owner's entries read-only: a script that tolerates a failed write would then succeed without
 its output, which exit code 74 prevents today.
 
