@@ -8,7 +8,7 @@ that their copy is in progress, and are whole later. 194 runs without that pause
 **Cause.** The scheduler revokes the nodes of a failed world, and [a revoke does not wait](slow-log-is-reported-incomplete.md).
 
 **Fix.** A revoked node still proves itself clean at once, but it syncs the log of a killed rank too, and reports that sync in
-`NodeReport.revoked_log`, also under its next Grant. The ledger ends the run as before. Clients see it as `running` until the
+`NodeReport.revoked_logs`, also under its next Grant. The ledger ends the run as before. Clients see it as `running` until the
 syncs have ended, and their results replace the note. Keeping the run open in the ledger was ruled out, because a leader of
 0.4.0 would never conclude a running run without an open rank.
 

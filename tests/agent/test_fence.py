@@ -529,9 +529,9 @@ def test_result_of_a_revoked_log_is_reported_under_the_next_grant():
     driver.fence.begin_log_sync(99.0)
     for event in (Outcome(RANK_ATTEMPT_ID, 5, "exited", 3, 1.0), REVOKE, EMPTY):
         driver.apply_event(event)
-    assert driver.select_effects(SendReport)[0].report.revoked_log == RevokedLog(5, True, "")
+    assert driver.select_effects(SendReport)[0].report.revoked_logs == (RevokedLog(5, True, ""),)
     driver.apply_event(replace(RANK_GRANT, epoch=7))
     driver.effects = driver.fence.handle_log_sync(5, "no space", 2.0)
     report = driver.select_effects(SendReport)[0].report
     assert (report.epoch, report.output_error) == (7, "")
-    assert report.revoked_log == RevokedLog(5, False, "no space")
+    assert report.revoked_logs == (RevokedLog(5, False, "no space"),)

@@ -42,7 +42,7 @@ CHANGED_VALUES = {bool: True, int: 9, float: 9.5, str: "text", type(None): 9}
 CHANGED_FIELDS = {
     "state": "ended",
     "end_reason": "end_time",
-    "revoked_log": RevokedLog(1, True, ""),
+    "revoked_logs": (RevokedLog(1, True, ""),),
     "pending_exit": PendingExit(0, ""),
 }
 
@@ -131,7 +131,7 @@ def test_unchanged_report_waits_for_the_status_and_arrives_whole():
 
 @pytest.mark.parametrize("field", sorted({*NodeReport.__struct_fields__} - {"clock_s", "lease_until_s"}))
 def test_change_of_any_other_field_is_forwarded_at_once(field):
-    value = CHANGED_FIELDS.get(field, CHANGED_VALUES[type(getattr(REPORT, field))])
+    value = CHANGED_FIELDS.get(field) or CHANGED_VALUES[type(getattr(REPORT, field))]
     relay, changed = Relay(), replace(HEARTBEAT, **{field: value})
     relay.send_report(REPORT)
     relay.send_report(changed)

@@ -17,7 +17,8 @@ class RankAgent(ModelAgent):
 
     is_world = False
     failure = ""
-    command_epoch = failed_at_s = revoked_log = None
+    command_epoch = failed_at_s = None
+    revoked_logs = ()
     output_error = ""
 
     def apply_message(self, message):
@@ -32,7 +33,7 @@ class RankAgent(ModelAgent):
         report = super().build_report(now_s)
         report.is_world, report.failure = self.is_world, self.failure
         report.command_epoch, report.failed_at_s = self.command_epoch, self.failed_at_s
-        report.revoked_log, report.output_error = self.revoked_log, self.output_error
+        report.revoked_logs, report.output_error = self.revoked_logs, self.output_error
         return report
 
 
@@ -476,13 +477,13 @@ def test_failed_run_waits_for_a_log_without_holding_its_node(cluster, kind, endi
     run_id, nodes = cluster.start_run(kind, 2, kill_on_failure=True)
     run = cluster.scheduler.get_run(kind, run_id)
     log = RevokedLog(run.record.epoch, True, "")
-    vars(cluster.agents[nodes[1]]).update(revoked_log=log, output_error="pending")
+    vars(cluster.agents[nodes[1]]).update(revoked_logs=(log,), output_error="pending")
     cluster.report_fields(nodes[0], exit_code=1)
     cluster.report_fields(nodes[1], output_error="")
     assert nodes[1] in cluster.start_run("urgent", 5)[1]
     assert cluster.get_states(run_id) == ("running", ["exited", "killed"])
     if ending == "sync":
-        cluster.report_fields(nodes[1], revoked_log=RevokedLog(log.epoch, False, expected_error or ""))
+        cluster.report_fields(nodes[1], revoked_logs=(RevokedLog(log.epoch, False, expected_error or ""),))
     elif ending == "timeout":
         cluster.run_for(12)
     elif ending == "cancel":

@@ -48,6 +48,7 @@ from nodelease.protocol.attempts import (
 )
 from nodelease.protocol.limits import truncate_text
 from nodelease.protocol.node import (
+    LOG_WAIT_TIMEOUT_S,
     AgentState,
     EndReason,
     Grant,
@@ -84,7 +85,7 @@ class Fence:
         self._description = description
         self._timeouts = timeouts
         self._ownership: Ownership | None = None  # Of the latest applied Grant.
-        self._log_ownership: Ownership | None = None  # That of `NodeReport.revoked_log`.
+        self._log_ownerships: list[Ownership] = []  # Those of `NodeReport.revoked_logs`.
         self._suspended_at_s: float | None = None
         self._delivery = OutcomeDelivery(spooled_outcomes)
         self._early_attaches: dict[tuple[Hashable, int], Attach] = {}  # By peer and future epoch.
@@ -244,7 +245,7 @@ class Fence:
 
     def handle_log_sync(self, epoch: int, error: str, now_s: float) -> list[Effect]:
         """The sync of a `begin_log_sync` in the grant of `epoch` has ended, or has timed out."""
-        for ownership in {self._ownership, self._log_ownership}:
+        for ownership in {self._ownership, *self._log_ownerships}:
             if ownership is not None and ownership.grant.epoch == epoch:
                 ownership.log_sync_count -= 1
                 ownership.output_error = ownership.output_error or error
@@ -565,9 +566,14 @@ class Fence:
             if report.end_reason is not None and self._is_timeout_unproven(self._ownership):
                 report.end_reason, report.detail = "containment_lost", STALLED_INIT_DETAIL  # Not empty yet.
             if self._ownership.is_revoked and self._ownership.log_sync_count:
-                self._log_ownership = self._ownership
-        if (former := self._log_ownership) is not None:
-            output_error = truncate_text(former.output_error)
-            report.revoked_log = RevokedLog(former.grant.epoch, former.log_sync_count > 0, output_error)
+                self._log_ownerships = [
+                    each
+                    for each in self._log_ownerships
+                    if each is not self._ownership and now_s < each.slow_log_at_s + LOG_WAIT_TIMEOUT_S
+                ] + [self._ownership]
+        report.revoked_logs = tuple(
+            RevokedLog(each.grant.epoch, each.log_sync_count > 0, truncate_text(each.output_error))
+            for each in self._log_ownerships
+        )
         report.detail = self._hook_error or report.detail
         return report

@@ -89,6 +89,9 @@ class PendingExit(Part, frozen=True):
     output_error: str
 
 
+LOG_WAIT_TIMEOUT_S = 12.0  # For a `RevokedLog`. A live agent reports the result of a sync within 10 s.
+
+
 class RevokedLog(Part, frozen=True):
     """The log of a command whose Grant was revoked before the log's sync had ended."""
 
@@ -127,7 +130,7 @@ class NodeReport(Message):
     has_unsaved_results: bool = False  # Of a holder: finished tasks wait for the sync of their output.
     is_stopping: bool = False  # The agent is shutting down, and ignores every Grant.
     pending_exit: PendingExit | None = None  # The command has exited, and `exit_code` waits for a slow log.
-    revoked_log: RevokedLog | None = None  # The latest. It stays in the reports of later Grants.
+    revoked_logs: tuple[RevokedLog, ...] = ()  # The recent ones. They stay in the reports of later Grants.
 
     def __post_init__(self) -> None:
         if self.detail or self.output_error or self.failure or self.health_error:

@@ -101,7 +101,7 @@ class Ledger:
         self.open_runs: dict[str, Run] = {}
         self.ended_runs: deque[Run] = deque()
         self.stopping_runs: dict[str, Run] = {}  # By each node of their `stopping_ranks`.
-        self.syncing_runs: dict[str, Run] = {}  # By each node of their `syncing_ranks`.
+        self.syncing_runs: dict[str, dict[str, Run]] = {}  # By each node of their `syncing_ranks`, and owner.
         self.run_summaries: dict[tuple[str, str], RunSummary] = {}  # By owner and user.
         self.node_sizes: list[NodeSize] = []  # The largest of this term, also of nodes that have left.
         # Planning.
