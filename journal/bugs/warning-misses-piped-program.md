@@ -6,7 +6,8 @@
 
 **Cause.** [The writers of a handler's input](walltime-warning-truncates-input.md) were spared for good, even if the handler died.
 
-**Fix.** A spared writer gets the signal once all handlers whose input it writes have exited.
+**Fix.** A spared writer gets the signal once all handlers whose input it writes have exited, unless it has closed its
+pipe. Without that exception, a writer was killed in the work that followed its output.
 
 **Cost.** A reader that handles the signal and continues, as `dd` does with USR1, keeps its input, so the shell's trap waits for
 the end of that pipeline.

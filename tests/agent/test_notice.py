@@ -206,6 +206,11 @@ def is_any_task_exiting(site):
             "first\nsaved\n",
         ),
         (f"trap 'echo saved >result; exit 0' TERM; sleep 600 | cat | {DYING_READER}", "saved\n"),
+        (
+            "set -o pipefail; trap : TERM; sh -c '. ./writer; exec >&-; until [ -s result ]; do :; done; "
+            "sleep 1' | $PYTHON reader /dev/stdin",
+            "first\nlast\n",
+        ),
     ],
     ids=[
         "standard_input",
@@ -214,6 +219,7 @@ def is_any_task_exiting(site):
         "command_substitution",
         "writer_with_handler",
         "reader_that_dies",
+        "writer_that_outlives_its_output",
     ],
 )
 def test_warning_does_not_truncate_the_input_of_a_handler(script, expected_text):

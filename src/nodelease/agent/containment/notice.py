@@ -23,7 +23,7 @@ from nodelease.agent.containment.process_table import (
 from nodelease.agent.containment.supervisor import Supervisor
 from nodelease.agent.effects import SignalProcesses
 from nodelease.launch.output_filters import find_input_pipes, find_written_targets, list_descriptor_paths
-from nodelease.linux import read_proc_file, read_process_stat
+from nodelease.linux import read_proc_file
 from nodelease.protocol.attempts import OutcomeKind
 from nodelease.protocol.clock import read_clock_s
 
@@ -32,10 +32,10 @@ STOP_TIMEOUT_S = 0.1
 _FUSE_DEVICE = "/dev/fuse"
 _CLEANUP_PROGRAMS = ("gzip", "sort", "xz")  # They catch a signal only to delete their files before they die.
 _DESCRIPTOR_PATH_PATTERN = re.compile(rb"/(?:dev|proc/self)/fd/(\d+)")
-_STAT_START_TIME = 19  # An index among the fields after the name.
 _STOP_SIGNALS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)  # SIGCONT discards them.
 
-_InputWriters = dict[int, set[Process]]  # By the pid of the handler whose input they write.
+# By the pid of a handler, the processes that write its input, each with the pipe that it writes.
+_InputWriters = dict[int, set[tuple[Process, str]]]
 
 
 class _DeferredSignal:
@@ -44,15 +44,18 @@ class _DeferredSignal:
     def __init__(self, input_writers: _InputWriters, signal_number: int) -> None:
         self._input_writers = input_writers
         self._signal_number = signal_number
-        self._handler_counts = Counter(each for writers in input_writers.values() for each in writers)
-        self._start_times = {each: _read_start_time(each) for each in self._handler_counts}
+        self._handler_counts = Counter(each for writers in input_writers.values() for each, _ in writers)
 
     def handle_exit(self, handler_pid: int) -> None:
-        for writer in self._input_writers.pop(handler_pid, ()):
-            self._handler_counts[writer] -= 1
-            # Its pid may have been reused.
-            if not self._handler_counts[writer] and _read_start_time(writer) == self._start_times[writer]:
-                send_signal(writer.pid, self._signal_number)
+        writers = self._input_writers.pop(handler_pid, set())
+        self._handler_counts.subtract(each for each, _ in writers)
+        # One that has closed its pipe has finished that input, or its pid has been reused.
+        for pid in {
+            each.pid
+            for each, pipe in writers
+            if not self._handler_counts[each] and _is_pipe_writer(each, pipe)
+        }:
+            send_signal(pid, self._signal_number)
 
 
 class Notice:
@@ -154,8 +157,9 @@ def _select_processes(
     readers = [each for each in others if not (is_warning and each in catchers)]
     helpers = _select_helpers(handlers, readers, paths, is_anonymous_only=is_warning)
     input_writers = _select_input_writers(handlers, others, paths) if is_warning and others else {}
-    input_writers = {pid: writers - helpers for pid, writers in input_writers.items()}
-    spared_writers = set().union(*input_writers.values())
+    for writers in input_writers.values():
+        writers -= {(each, pipe) for each, pipe in writers if each in helpers}
+    spared_writers = {each for writers in input_writers.values() for each, _ in writers}
     spared_pids.update(each.pid for each in helpers | spared_writers)
     members = {each.pid for each in processes if each.group_id == main_pid}
     other_pids = [each.pid for each in processes if each.pid not in spared_pids and each.pid != main_pid]
@@ -207,9 +211,9 @@ def _select_input_writers(
     input_writers: _InputWriters = {}
     for pid, pipes in inputs.items():
         writers = input_writers[pid] = set()
-        while new_writers := {each for pipe in pipes for each in writers_by_pipe[pipe]} - writers:
+        while new_writers := {(each, pipe) for pipe in pipes for each in writers_by_pipe[pipe]} - writers:
             writers |= new_writers
-            writer_paths = [path for each in new_writers for path in paths[each.pid]]
+            writer_paths = [path for each, _ in new_writers for path in paths[each.pid]]
             pipes = find_input_pipes(writer_paths, is_any_descriptor=True)
     return input_writers
 
@@ -224,8 +228,8 @@ def _is_cleanup_program(process: Process) -> bool:
     return os.path.basename(_read_link(f"/proc/{process.proc_pid}/exe")) in _CLEANUP_PROGRAMS
 
 
-def _read_start_time(process: Process) -> list[bytes]:
-    return read_process_stat(str(process.proc_pid))[_STAT_START_TIME : _STAT_START_TIME + 1]
+def _is_pipe_writer(process: Process, pipe: str) -> bool:
+    return pipe in find_written_targets(list_descriptor_paths(process.proc_pid))
 
 
 def _read_link(path: str) -> str:
