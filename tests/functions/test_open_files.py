@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import threading
+import zipfile
 import zlib
 
 import pytest
@@ -93,6 +94,44 @@ def test_later_call_does_not_rewrite_a_gzip_trailer(executor, tmp_path, write_gz
     path.write_text("replaced")
     executor.submit(abs, 0).result(TIMEOUT_S)
     assert path.read_text() == "replaced"
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_zip_file_is_complete_after_each_call(executor, tmp_path, mode):
+    def write_entry(name):
+        if not hasattr(sys, "archive"):
+            sys.archive = zipfile.ZipFile(path, mode, zipfile.ZIP_DEFLATED)
+        sys.archive.writestr(name, name * 100)
+
+    def read_entries():
+        with zipfile.ZipFile(path) as archive:
+            return [archive.read(name).decode() for name in archive.namelist()]
+
+    path, names = tmp_path / "rows.zip", ["first", "second", "third"]
+    for count, name in enumerate(names, 1):
+        executor.submit(write_entry, name).result(TIMEOUT_S)
+        assert read_entries() == [name * 100 for name in names[:count]]
+    data = path.read_bytes()
+    path.write_text("replaced")
+    executor.submit(abs, 0).result(TIMEOUT_S)
+    assert path.read_bytes() == b"replaced"
+    path.write_bytes(data)
+    executor.submit(lambda: sys.archive.close()).result(TIMEOUT_S)
+    assert path.read_bytes() == data
+
+
+def test_open_entry_of_a_zip_file_is_not_overwritten(executor, tmp_path):
+    def open_entry():
+        sys.archive = zipfile.ZipFile(path, "w")
+        sys.archive.writestr("first", "row")
+        sys.entry = sys.archive.open("second", "w")
+        sys.entry.write(b"row")
+
+    path = tmp_path / "rows.zip"
+    executor.submit(open_entry).result(TIMEOUT_S)
+    executor.submit(lambda: (sys.entry.write(b"s"), sys.entry.close())).result(TIMEOUT_S)
+    with zipfile.ZipFile(path) as archive:
+        assert (archive.read("first"), archive.read("second")) == (b"row", b"rows")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an idle worker is killed")

@@ -37,7 +37,7 @@ class _MemberCompressor:
 
 def flush_with_trailer(file: Any) -> None:
     """Prefer a trailer that the next write overwrites, because some readers stop after the first member."""
-    if _can_overwrite(file.fileobj):
+    if can_overwrite(file.fileobj):
         file.flush()
         if _trailer_offsets.get(file) != (offset := file.fileobj.tell()):
             file.fileobj.write(_encode_trailer(file))
@@ -47,7 +47,7 @@ def flush_with_trailer(file: Any) -> None:
         _finish_member(file)
 
 
-def _can_overwrite(file: Any) -> bool:
+def can_overwrite(file: Any) -> bool:
     if type(file).__name__ == "_TemporaryFileWrapper":
         file = file.file
     return (

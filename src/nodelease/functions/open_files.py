@@ -12,13 +12,14 @@ import threading
 import weakref
 from typing import Any
 
-from nodelease.functions.gzip_trailers import flush_with_trailer
+from nodelease.functions.gzip_trailers import can_overwrite, flush_with_trailer
 
 PIPE_TIMEOUT_S = 30.0
 DAEMON_PIPE_TIMEOUT_S = 2.0  # If a daemon thread may be the writer, whose data any program's exit drops.
 
 _BUFFERED_TYPES = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 _UNFLUSHABLE_TYPE_NAMES = ("bz2.BZ2File", "lzma.LZMAFile")  # Only `close` empties their compressors.
+_ENCODER_TYPE_NAMES = ("gzip.GzipFile", "zipfile.ZipFile", *_UNFLUSHABLE_TYPE_NAMES)
 
 
 class OpenFiles:
@@ -26,6 +27,7 @@ class OpenFiles:
         self._log_status = os.fstat(2)
         self._inodes: dict[int, int] = {}  # By writable descriptor, at the latest search for `_files`.
         self._files: list[weakref.ref[io.IOBase]] = []
+        self._zip_offsets: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()  # By `ZipFile`.
 
     def replace_log(self, log_descriptor: int) -> None:
         """Redirect each descriptor of the previous attempt's log, as from `open("/dev/stderr")`."""
@@ -43,10 +45,12 @@ class OpenFiles:
         files = [reference() for reference in self._files]
         if inodes != self._inodes or any(_get_descriptor(file) is None for file in files):
             objects = gc.get_objects() if inodes else []  # Too slow for each call.
-            file_types = _BUFFERED_TYPES + _get_imported_types("gzip.GzipFile", *_UNFLUSHABLE_TYPE_NAMES)
+            file_types = _BUFFERED_TYPES + _get_imported_types(*_ENCODER_TYPE_NAMES)
             files = [each for each in objects if issubclass(type(each), file_types)]
         open_files = [file for file in files if file is not None and _get_descriptor(file) in inodes]
         self._inodes, self._files = inodes, [weakref.ref(file) for file in open_files]
+        zip_files = [file for file in open_files if _is_zip_file(file)]
+        open_files = [file for file in open_files if not _is_zip_file(file)]
         pipe_descriptors = [
             descriptor
             for descriptor, status in statuses.items()
@@ -56,11 +60,21 @@ class OpenFiles:
         for descriptor in pipe_descriptors:
             if pipe_files := [file for file in open_files if _get_descriptor(file) == descriptor]:
                 _flush_pipe(descriptor, pipe_files)
+        for file in zip_files:
+            self._write_zip_directory(file)
         unflushable_types = _get_imported_types(*_UNFLUSHABLE_TYPE_NAMES)
         for file in open_files:
             if isinstance(file, unflushable_types) and file.writable() and file.tell():
                 path = os.readlink(f"/proc/self/fd/{file.fileno()}")
                 raise OSError(f"the {type(file).__name__} of {path} loses data unless the call closes it")
+
+    def _write_zip_directory(self, file: Any) -> None:
+        """Write what `close` would, if the file has a new entry. The next entry overwrites it."""
+        if not file.filelist or not file._didModify or file._writing or not can_overwrite(file.fp):
+            return
+        if self._zip_offsets.get(file) != file.start_dir:
+            self._zip_offsets[file] = file.fp.seek(file.start_dir)
+            file._write_end_record()
 
     def _read_writable_statuses(self, result_descriptor: int) -> dict[int, os.stat_result]:
         statuses = {}
@@ -138,8 +152,12 @@ def _get_imported_types(*names: str) -> tuple[type, ...]:
     return tuple(value for value in values if isinstance(value, type))
 
 
-def _get_descriptor(file: io.IOBase | None) -> int | None:
+def _is_zip_file(file: object) -> bool:
+    return isinstance(file, _get_imported_types("zipfile.ZipFile"))
+
+
+def _get_descriptor(file: Any) -> int | None:
     try:
-        return None if file is None else file.fileno()
+        return None if file is None else int((file.fp if _is_zip_file(file) else file).fileno())
     except Exception:  # It is closed or detached, or wraps an arbitrary object without a descriptor.
         return None

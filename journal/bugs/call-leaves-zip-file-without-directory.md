@@ -1,0 +1,10 @@
+# A zip file that calls left open lacked its directory
+
+- **Found by:** An independent test of the clients and connectors.
+- **Symptom:** The calls succeeded, and `zipfile` raised `BadZipFile` for the file.
+- **Cause:** Only `close` writes the directory, and an idle worker is killed.
+- **Fix:** After a call that has added an entry, the worker writes the directory, which the next entry overwrites.
+- **Cost:** Each such call writes the whole directory. A call that is killed while it adds an entry leaves none, and workers
+  that share a path overwrite each other, as any processes do. Still open: a zip file on a pipe, and whatever else only
+  `close` or an `atexit` handler writes.
+- **Tests:** `tests/functions/test_open_files.py`.
