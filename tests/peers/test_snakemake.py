@@ -1,3 +1,6 @@
+import base64
+import hashlib
+import json
 import signal
 import subprocess
 import sys
@@ -5,6 +8,8 @@ import sys
 import pytest
 import snakemake.common.tests
 
+from nodelease.client.client import QueueClient
+from nodelease.integrations.snakemake_markers import TaskMarkers
 from nodelease.verify.waiting import wait_until
 from snakemake_executor_plugin_nodelease import ExecutorSettings
 
@@ -89,6 +94,17 @@ def test_next_run_cancels_the_tasks_of_a_killed_one(client, tmp_path):
     subprocess.run([*COMMAND, "--unlock"], check=True)
     subprocess.run([*COMMAND, "parts/0.txt", "--rerun-incomplete"], check=True)
     assert [task.state for task in client.list_tasks("peers")] == ["cancelled", "succeeded"]
+
+
+def test_marker_without_a_submission_entry_cancels_its_task(client, tmp_path):
+    with QueueClient(None) as queue_client:
+        queue_client.submit_tasks("peers", [["sleep", "1000"]] * 2)
+    markers = TaskMarkers(directory := tmp_path / "markers", None)
+    encoded_path = base64.b64encode(bytes(directory.resolve())).decode()
+    fields = ["peers", queue_client.queue_ids["peers"], 2, encoded_path, directory.stat().st_ino]
+    (directory / hashlib.sha256(b"rows").hexdigest()).write_text(json.dumps(fields))
+    markers.cancel_earlier_tasks(["rows"])
+    assert [task.state == "cancelled" for task in client.list_tasks("peers")] == [False, True]
 
 
 def test_job_ends_like_a_python_program(client, tmp_path):
