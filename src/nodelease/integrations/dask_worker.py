@@ -24,11 +24,13 @@ SIGNAL_TIMEOUT_S = 5.0  # From the signal of the sentinel to that of the worker.
 
 
 class ReclaimableWorker(distributed.Worker):
-    def __init__(self, *arguments: Any, sentinel: Sentinel, **options: Any) -> None:
+    def __init__(
+        self, *arguments: Any, sentinel: Sentinel, hidden_entry_check: HiddenEntryCheck, **options: Any
+    ) -> None:
         self.sentinel: Sentinel | None = sentinel
         self.is_signalled = False
         self.must_retire = asyncio.Event()
-        self._hidden_entry_check = HiddenEntryCheck()
+        self._hidden_entry_check = hidden_entry_check
         super().__init__(*arguments, **options)
 
     def handle_signal(self, *_: object) -> None:
@@ -54,7 +56,7 @@ class ReclaimableWorker(distributed.Worker):
                 )
         event = await super().execute(key, stimulus_id=stimulus_id)
         if isinstance(event, ExecuteSuccessEvent) and (
-            conflict := await self._hidden_entry_check.find_error(self.scheduler)
+            conflict := await self._hidden_entry_check.find_error()
         ):
             event = ExecuteFailureEvent.from_exception(
                 conflict, key=key, run_id=event.run_id, stimulus_id=event.stimulus_id
@@ -108,9 +110,11 @@ async def serve_until_signal(address: str, signal_number: int, sentinel: Sentine
         tls_client_key=key,
     )
     dask.config.set({"distributed.worker.http.routes": []})  # Dask's pages have no authentication.
+    await (hidden_entry_check := HiddenEntryCheck()).read_initial_count()
     async with ReclaimableWorker(
         address,
         sentinel=sentinel,
+        hidden_entry_check=hidden_entry_check,
         security=security,
         nthreads=int(os.environ["NODELEASE_SLOTS"]),
         name=format_worker_name(os.environ["NODELEASE_NODE"], int(os.environ["NODELEASE_TASK_ID"])),
