@@ -6,5 +6,6 @@
 - **Fix:** After a call that has added an entry, the worker writes the directory, which the next entry overwrites.
 - **Cost:** Each such call writes the whole directory. A call that is killed while it adds an entry leaves none, and workers
   that share a path overwrite each other, as any processes do. Still open: a zip file on a pipe, and whatever else only
-  `close` or an `atexit` handler writes.
+  `close` or an `atexit` handler writes. In a trial, a worker exited normally after each call that had registered a handler.
+  A module that registers one at its import was then imported for each call, and its summary had only the last of five calls.
 - **Tests:** `tests/functions/test_open_files.py`.

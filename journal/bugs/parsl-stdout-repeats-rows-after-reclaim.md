@@ -6,6 +6,7 @@
 - **Fix:** None; the bug is open. Truncation to the first attempt's offset was undone, because it removed other
   writers' rows. Raising was rejected: a reclaim would fail every app with a log, and a file's growth does not show
   who wrote. A private file that is appended at the end would repeat after an attempt that finishes within the notice.
-  Skipping what the killed attempt has written was rejected without a trial. It needs a pipe in place of the file and a
-  record of each write, and does not help an app whose output differs between attempts.
+  In a trial, that file also left `stdout` empty while the app ran. Another trial skipped the start of a repeat's output if
+  the file had gained exactly that text since the first attempt's start. It gave 1 to 6, but lost a row that equalled another
+  writer's, and kept the killed attempt's row if the output differed between attempts.
 - **Tests:** `tests/reproductions/clients/parsl_stdout_repeats_rows_after_reclaim.py`, `tests/peers/test_parsl.py`.
