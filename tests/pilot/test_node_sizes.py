@@ -60,3 +60,12 @@ def test_pilot_asks_for_another_node_only_while_no_waiting_task_fits_its_own(has
     assert core.workload.get_node_demand(math.inf) == 2
     core.negotiator.node_sizes = [(4, 0, 0)]
     assert core.workload.get_node_demand(math.inf) == 1
+
+
+def test_tasks_of_an_unknown_node_size_add_no_demand_while_smaller_tasks_wait():
+    harness = Harness(node_count=1, slots=4)
+    harness.grant()
+    harness.submit(create_task(100, 5), create_task(1, 20, slots=64))
+    harness.run_for(5)
+    harness.pilot.core.negotiator.node_sizes = []  # As with `refuses_oversized_tasks = false`.
+    assert harness.pilot.core.workload.get_node_demand(math.inf) == 2

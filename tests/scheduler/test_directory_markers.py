@@ -10,6 +10,7 @@ import pytest
 from nodelease import directory_markers, mounts
 from nodelease.deployment import doctor
 from nodelease.directory_markers import MARKER_DIRECTORY_NAME, create_marker, write_archive_file
+from nodelease.local.state_directory import StateDirectory
 from nodelease.mounts import find_mount_point
 from nodelease.scheduler.service import directory_marking
 from nodelease.scheduler.service.directory_marking import MarkerWriter
@@ -115,6 +116,18 @@ def test_single_replica_waits_for_a_mount_that_fstab_lists(tmp_path, monkeypatch
     monkeypatch.setattr(directory_marking, "find_mount_point", lambda _: str(directory))
     writer.update_marker()
     assert (directory / MARKER_DIRECTORY_NAME / "s1").exists()
+
+
+def test_only_new_directories_of_a_local_cluster_are_marked_below_an_absent_mount(tmp_path, monkeypatch):
+    state = StateDirectory(tmp_path)
+    (tmp_path / "fstab").write_text(f"/dev/absent {state.path} ext4 defaults,nofail 0 2")
+    monkeypatch.setattr(mounts, "FSTAB_PATH", tmp_path / "fstab")
+    state.archive_directory.mkdir()
+    state.create_subdirectories()
+    MarkerWriter(str(state.output_directory), "s1", ["s1"]).update_marker()
+    assert (state.output_directory / MARKER_DIRECTORY_NAME / "s1").exists()
+    with pytest.raises(OSError, match=r"is not mounted.*fstab lists"):
+        MarkerWriter(str(state.archive_directory), "s1", ["s1"]).update_marker()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no setting says that a directory is a mount")

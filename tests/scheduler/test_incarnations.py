@@ -4,6 +4,7 @@ from msgspec.structs import replace
 from nodelease.protocol.allocation import PilotHello, Release, Renew
 from nodelease.protocol.message import LeaseTimeouts
 from nodelease.protocol.service_host import ServiceHello, ServiceReport
+from nodelease.scheduler.owners.incarnations import replace_isolated_process
 from tests.scheduler.harness import Cluster
 
 PILOT_LEASE_S = 10.0
@@ -96,3 +97,15 @@ def test_repeated_release_of_one_unreachable_node_applies():
         cluster.advance_time(cluster.config.timeouts.heartbeat_interval_s)
         release_as_unreachable(cluster, "n00")
     assert "n00" not in pilot.nodes and pilot.record.incarnation.service_host == "host"
+
+
+def test_release_applies_although_renewals_are_rarer_than_the_node_timeout():
+    cluster, pilot = start_pilot_with_spare_host()
+    ledger = cluster.scheduler.ledger
+    ledger.timeouts = replace(ledger.timeouts, node_timeout_s=12, pilot_renewal_interval_s=13)
+    for is_applied in (False, True):
+        ledger.now_s += 13
+        ledger.service_hosts["spare"].last_report_time_s = ledger.now_s
+        pilot.nodes["n00"].last_report_time_s = ledger.now_s
+        release = Release({"n00": cluster.agents["n00"].epoch}, "unreachable")
+        assert replace_isolated_process(ledger, pilot, release) != is_applied

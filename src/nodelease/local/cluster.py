@@ -258,8 +258,7 @@ class LocalCluster:
             state.write_manifest(manifest)
             log_paths = [state.get_log_path(daemon.name) for daemon in topology.list_daemons()]
             delete_paths([*self._list_entries_without_logs(), *log_paths])
-        for directory in state.subdirectories:
-            directory.mkdir(mode=0o700, exist_ok=True)
+        state.create_subdirectories()
         if not manifest.is_initialized:
             configuration.create_config_files(state, topology.list_daemons())
         configuration.update_site_config(state, **{name: table for name, table in sections.items() if table})

@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from nodelease.directory_markers import MARKER_DIRECTORY_NAME
 from nodelease.files import replace_synced_file
 from nodelease.local.processes import ProcessId, find_status, read_variable
 from nodelease.local.topology import Topology
@@ -60,6 +61,14 @@ class StateDirectory:
             self.hosts_path,
             *self.subdirectories,
         ]
+
+    def create_subdirectories(self) -> None:
+        """A shared directory that this creates is no mount point, whatever /etc/fstab lists above it."""
+        for directory in self.subdirectories:
+            is_new = not directory.exists()
+            directory.mkdir(mode=0o700, exist_ok=True)
+            if is_new and directory in (self.output_directory, self.archive_directory):
+                (directory / MARKER_DIRECTORY_NAME).mkdir(exist_ok=True)
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:

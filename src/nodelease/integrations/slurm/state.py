@@ -113,8 +113,7 @@ class JobStateDirectory(StateDirectory):
             replace(topology.list_daemons("scheduler")[0], host=host),
             replace(topology.list_daemons("service")[0], host=host),
         ]
-        for directory in self.subdirectories:
-            directory.mkdir(mode=0o700, exist_ok=True)
+        self.create_subdirectories()
         configuration.create_config_files(self, daemons)
         policy = settings.policy | {"allocation_start_time": time.time()}
         configuration.update_site_config(self, timeouts=settings.timeouts, policy=policy)

@@ -44,6 +44,7 @@ class TaskWorkload:
         queue = self._queue
         next_ranks = {shape: rank for rank, shape in self._dispatcher.window.list_candidates()}
         node_count = waiting_node_count = 0.0
+        oversized_count, has_fitting_task = 0, False  # Of the waiting tasks.
         for shape, group in queue.groups.items():
             task_count = group.running_count
             if max_duration_s == math.inf:
@@ -53,8 +54,13 @@ class TaskWorkload:
                 task_count += group.waiting_count if fits else 0
             if tasks_per_node := self._count_per_node(partial(Capacity.count_tasks, shape=shape)):
                 node_count += task_count / tasks_per_node
-            if tasks_per_node or not self._negotiator.node_sizes:  # Without them, any task may fit a node.
-                waiting_node_count += (task_count - group.running_count) / (tasks_per_node or 1)
+                waiting_node_count += (task_count - group.running_count) / tasks_per_node
+                has_fitting_task |= group.waiting_count > 0
+            else:
+                oversized_count += task_count - group.running_count
+        # Without `node_sizes`, any task may fit a node. While smaller tasks wait, small nodes are offered.
+        if not self._negotiator.node_sizes and not has_fitting_task:
+            waiting_node_count = oversized_count
         # Both sides subtract the held nodes from the demand, also those that `min_nodes` keeps unused.
         demand = math.ceil(node_count) + (len(self._unfit_since_s) if node_count else 0)
         if waiting_node_count and self._full_node_count is not None:

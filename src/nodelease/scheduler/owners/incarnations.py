@@ -85,9 +85,9 @@ def replace_isolated_process(ledger: Ledger, pilot: Pilot, release: Release) -> 
     other nodes may still follow. The process repeats it with each renewal.
     """
     now_s, timeout_s, incarnation = ledger.now_s, ledger.timeouts.node_timeout_s, pilot.record.incarnation
-    times_s = {
-        name: time_s for name, time_s in pilot.unreachable_times_s.items() if time_s > now_s - timeout_s
-    }
+    # An entry must last until a repetition of its release arrives, or each one would be deferred.
+    expired_time_s = now_s - max(timeout_s, 3 * ledger.timeouts.pilot_renewal_interval_s)
+    times_s = {name: time_s for name, time_s in pilot.unreachable_times_s.items() if time_s > expired_time_s}
     for name, epoch in release.nodes.items():
         node = pilot.nodes.get(name)
         # The process has had no answer for `timeout_s`, so this report is from within that time.

@@ -66,8 +66,15 @@ class MarkerWriter:
             is_lost = len(mount_point) < len(self._mount_point) and Path(real_path).is_relative_to(
                 self._mount_point
             )
-            if len(self._scheduler_names) == 1 and not has_stored_data(self._directory):
-                is_lost |= len(mount_point) < len(find_configured_mount_point(real_path))
+            if (
+                len(self._scheduler_names) == 1
+                and not has_stored_data(self._directory)
+                and len(mount_point) < len(configured_path := find_configured_mount_point(real_path))
+            ):
+                raise OSError(
+                    f"{self._directory} is not mounted: /etc/fstab lists {configured_path}; if that entry "
+                    f"is obsolete, create {MARKER_DIRECTORY_NAME}/ in {self._directory}"
+                )
             if is_lost or not self._accept_directory(directory_id):
                 raise OSError(
                     f"{self._directory} is not mounted; if it has replaced the former directory, "
