@@ -9,3 +9,5 @@
   `close` or an `atexit` handler writes. In a trial, a worker exited normally after each call that had registered a handler.
   A module that registers one at its import was then imported for each call, and its summary had only the last of five calls.
 - **Tests:** `tests/functions/test_open_files.py`.
+
+An independent test of the fix measured its cost: with 20,000 entries, 200 calls that each add one take 7 s instead of 0.5 s.

@@ -14,3 +14,7 @@ know whether a rank has printed anything.
 
 **Tests.** `tests/reproductions/runs/logs_of_silent_timed_out_job_fail.py`, and `tests/scheduler/test_log_retention.py`, whose
 case for the open part is expected to fail.
+
+**Open.** A second test found the same for a cancelled job that had outlasted its notice:
+`tests/reproductions/runs/logs_of_silent_cancelled_job_fail.py` is expected to fail. Reading every killed rank's missing log as empty passed
+it, but made a deleted log read as empty again (`test_deleted_log_of_a_cancelled_job_is_an_error`), which is worse than the error.

@@ -7,3 +7,4 @@
 - **Open.** It then starts, so that one dead node does not fail it, and can overlap with an execution on a node that is still silent. A request for a batch script does not wait, because no agent reports the script.
 - **Cost.** With a silent node, such a request starts up to `node_lease_s` plus `lease_margin_s` later, within its deadline, and its nodes idle. Requests that are sent after the restore do not wait.
 - **Tests.** `tests/scheduler/test_restored_ledger.py`.
+- **Regression.** An independent test of the fix showed that the wait made feasible requests `unavailable` before a reservation or a second request, because the plan assumes an immediate start. A request now waits only without those, and without a pool, whose nodes leave. `tests/reproductions/operations/restored_request_waits_into_reservation.py` shows it.

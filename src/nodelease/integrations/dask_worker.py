@@ -110,6 +110,9 @@ async def serve_until_signal(address: str, signal_number: int, sentinel: Sentine
         tls_client_key=key,
     )
     dask.config.set({"distributed.worker.http.routes": []})  # Dask's pages have no authentication.
+    directory = os.path.normpath(dask.config.get("temporary-directory", None) or "")
+    if directory.startswith(("/tmp/", "/var/tmp/")) and not os.path.exists(directory):
+        dask.config.set({"temporary-directory": None})  # Use TMPDIR: a new entry could hide the machine's.
     await (hidden_entry_check := HiddenEntryCheck()).read_initial_count()
     async with ReclaimableWorker(
         address,

@@ -212,6 +212,9 @@ def _may_have_unrecorded_ranks(ledger: Ledger, demand: Demand) -> bool:
     run, base, timeouts = ledger.open_runs.get(demand.id), ledger.generation_base, ledger.timeouts
     if run is None or run.transfer or run.record.generation_base >= base:
         return False
+    demands = ledger.demands
+    if run.record.urgent and (demands["reservation"] or len(demands["urgent"]) > 1 or ledger.config.pool):
+        return False  # Its plan assumes an immediate start, and a later end may fit no more.
     if ledger.now_s >= ledger.greeted_time_s + timeouts.node_lease_s + timeouts.lease_margin_s:
         return False  # A dead node must not stop the queue.
     reports = (node.report for node in ledger.nodes.values())
