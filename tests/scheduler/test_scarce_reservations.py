@@ -273,6 +273,62 @@ def test_reserved_request_is_granted_across_the_end_of_another_users_gpu_reserva
     assert cluster.get_run(cluster.request_urgent(2, walltime_s=600)).status == "granted"
 
 
+def create_cluster_with_long_and_short_reservation(*, has_gpu_reservation):
+    """The plain nodes are busy, and the GPU nodes are idle."""
+    cluster = create_cluster(2, 2)
+    cluster.start_pilot("a", 2)
+    create_reservation(cluster, "long", 2, gpus=0, duration_s=2000)
+    create_reservation(cluster, "short", 2, gpus=0, duration_s=300, user="other")
+    if has_gpu_reservation:
+        create_reservation(cluster, "gpu", 2, gpus=1, start_after_s=400, user="third")
+    return cluster
+
+
+@pytest.mark.parametrize("has_gpu_reservation", [False, True])
+def test_request_takes_idle_gpu_nodes_only_if_its_reservation_can_last_on_them(has_gpu_reservation):
+    cluster = create_cluster_with_long_and_short_reservation(has_gpu_reservation=has_gpu_reservation)
+    first_id = cluster.request_urgent(2, deadline_s=5, walltime_s=60)
+    cluster.advance_time(5)
+    second_id = cluster.request_urgent(2, "other", deadline_s=5, walltime_s=120)
+    cluster.advance_time(5)
+    assert cluster.get_run(second_id).status == "granted"
+    expected_names = cluster.plain_names if has_gpu_reservation else cluster.gpu_names
+    assert set(cluster.get_run(first_id).nodes) == set(expected_names)
+
+
+def test_extension_inside_its_reservation_is_granted_before_a_gpu_reservation():
+    cluster = create_cluster_with_long_and_short_reservation(has_gpu_reservation=True)
+    run_id = cluster.request_urgent(2, deadline_s=5, walltime_s=250)
+    cluster.advance_time(5)
+    end_time_s = cluster.scheduler.ledger.runs[f"urgent:{run_id}"].record.end_time_s
+    extend_run(cluster, run_id, 270)
+    assert cluster.scheduler.ledger.runs[f"urgent:{run_id}"].record.end_time_s == pytest.approx(
+        end_time_s + 20
+    )
+
+
+def test_first_gpu_reservation_is_accepted_after_a_short_and_a_long_plain_one():
+    cluster = create_cluster(3, 1)
+    create_reservation(cluster, "short", 1, gpus=0, duration_s=300, user="other")
+    create_reservation(cluster, "long", 3, gpus=0, duration_s=2000)
+    create_reservation(cluster, "gpu", 1, gpus=1, start_after_s=400, user="third")
+    assert set(cluster.get_run(cluster.request_urgent(3, walltime_s=900)).nodes) == set(cluster.plain_names)
+
+
+def test_second_gpu_reservation_is_accepted_after_a_short_and_a_long_plain_one():
+    cluster = create_cluster(3, 4)
+    cluster.start_pilot("a", 3)
+    create_reservation(cluster, "first-gpu", 2, gpus=1, start_after_s=400, user="first")
+    create_reservation(cluster, "short", 4, gpus=0, duration_s=300, user="other")
+    create_reservation(cluster, "long", 3, gpus=0, duration_s=2000)
+    create_reservation(cluster, "second-gpu", 2, gpus=1, start_after_s=400, user="second")
+    run_ids = [cluster.request_urgent(3, deadline_s=5, walltime_s=900)]
+    cluster.advance_time(400)
+    run_ids += [cluster.request_urgent(2, user, gpus=1, deadline_s=5) for user in ("first", "second")]
+    cluster.advance_time(5)
+    assert [cluster.get_run(run_id).status for run_id in run_ids] == ["granted"] * 3
+
+
 @pytest.mark.xfail(
     reason="a request can use each of its user's reservations", raises=AssertionError, strict=True
 )

@@ -36,6 +36,9 @@ def create_schedule(
     all_reservations = sorted(demands["reservation"].values(), key=lambda demand: demand.sequence)
     reservations = [demand for demand in all_reservations if demand.start_time_s <= horizon_s]
     reservations += _list_later_scarcer_reservations(reservations, all_reservations, horizon_s)
+    if len({d.constraints for d in (*reservations, *new_demands) if d.kind == "reservation"}) > 1:
+        # The longest is booked first, so that it gets the nodes that no later reservation needs.
+        reservations.sort(key=lambda demand: -demand.end_time_s)
     first_demands = [
         *all_reservations,
         *sorted(requests, key=lambda demand: demand.queue_position),

@@ -245,6 +245,17 @@ class ReservationBookings:
                 shortages.append((start_s, end_s, count - bookings[-1].node_count))
         return self.count_missing_nodes(reservation)
 
+    def count_lasting_nodes(self, request: Booking) -> int:
+        """Return how many nodes are free until the end of each reservation that is lifted for `request`."""
+        user, start_time_s, count = request.demand.user, request.start_time_s, 0
+        for r in self._ledger.demands["reservation"].values() if self.has_user(user) else ():
+            is_lifted = r.user == user and r not in self._bookings[user]
+            if is_lifted and r.start_time_s <= start_time_s < r.end_time_s:
+                pools = self._list_pools(r, start_time_s)
+                counts = self._timeline.count_by_pool(pools, start_time_s, r.end_time_s, r.node_count)
+                count += min(r.node_count, sum(counts.values()))
+        return count
+
     def count_missing_nodes(
         self, reservation: Demand, start_time_s: float = -math.inf, end_time_s: float = math.inf
     ) -> int:

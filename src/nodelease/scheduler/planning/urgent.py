@@ -198,11 +198,16 @@ class RequestPlanner:
         if self._ledger.reservations:
             pools = self._timeline.list_pools(demand, booking.start_time_s)
             present_counts = self._schedule.count_present_nodes(demand)
-            shift_count = self._timeline.shift_count
+            shift_count, reservations = self._timeline.shift_count, self._schedule.reservations
+            lasting_count = reservations.count_lasting_nodes(booking)
             self._timeline.keep_idle_nodes(
                 demand, pools, present_counts, booking.start_time_s, booking.end_time_s
             )
-            if not self._fits_with_delay(booking, node_count, 0.0):  # A booking has moved onto its nodes.
+            # A booking may have moved onto its nodes, or onto the only ones on which its reservation lasts.
+            if (
+                not self._fits_with_delay(booking, node_count, 0.0)
+                or reservations.count_lasting_nodes(booking) < lasting_count
+            ):
                 self._timeline.undo_shifts(shift_count)
         kill_time_s = start_time_s + demand.grace_s
         if start_time_s > self._now_s:  # The grace counts from when the first victims were named.
