@@ -11,3 +11,6 @@
 - **Tests:** `tests/functions/test_open_files.py`.
 
 An independent test of the fix measured its cost: with 20,000 entries, 200 calls that each add one take 7 s instead of 0.5 s.
+Another found that a `ZipFile` which failed code has abandoned gets its directory written into a later archive at that path, as Python
+itself does at its exit. That is open, and the fix stays because the former loss needed no faulty code:
+`tests/reproductions/clients/abandoned_zip_file_corrupts_archive.py` is expected to fail.

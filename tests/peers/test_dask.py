@@ -17,7 +17,8 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from nodelease import Client, Executor, InvalidInputError, NodeleaseError
+from nodelease import Executor, InvalidInputError, NodeleaseError
+from nodelease.integrations import dask_hidden_entries
 from nodelease.integrations.dask import NodeleaseCluster
 from nodelease.verify.waiting import wait_until
 
@@ -324,29 +325,29 @@ def test_scale_and_adapt_take_the_options_of_dask(client, monkeypatch):
         wait_for_workers(3)
 
 
-@pytest.mark.parametrize("parent", ["/dev/shm", "/var/tmp"])
-def test_write_to_a_hidden_directory_is_no_success(start_default_cluster, parent):
+@pytest.mark.parametrize(
+    "is_same_machine",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(raises=AssertionError, reason="only the init sees that /dev/shm")
+        ),
+    ],
+)
+def test_write_to_a_hidden_directory_is_no_success(client, tmp_path, monkeypatch, is_same_machine):
     def write_row(path):
         path.parent.mkdir(exist_ok=True)
         path.write_text("row")
 
-    start_default_cluster(1, 1, node={"private_directories": ["/var/tmp", "/dev/shm"]})
-    with Client() as client:
-        client.start_pilot("peers", 1)
-    with tempfile.TemporaryDirectory(dir=parent) as directory:
-        path = Path(directory, "rows")
-        with (
-            NodeleaseCluster("peers", host="127.0.0.1", worker_count=1) as cluster,
-            distributed.Client(cluster) as dask_client,
-        ):
-            _, private_path = dask_client.submit(tempfile.mkstemp, dir=parent).result(TIMEOUT_S)
-            dask_client.submit(os.unlink, private_path).result(TIMEOUT_S)
-            assert dask_client.submit(os.read, 0, 1).result(TIMEOUT_S) == b""
-            error = dask_client.submit(write_row, path).exception(TIMEOUT_S)
-            assert path.exists() or f"private {directory!r} hid" in str(error)
-        with (
-            NodeleaseCluster("peers", host="127.0.0.1", environment={"OUTPUT": directory}) as cluster,
-            distributed.Client(cluster) as dask_client,
-        ):
-            dask_client.submit(write_row, path).result(TIMEOUT_S)
-        assert path.read_text() == "row"
+    if not is_same_machine:
+        (tmp_path / "boot_id").write_text("other")
+        monkeypatch.setattr(dask_hidden_entries, "_BOOT_ID_PATH", tmp_path / "boot_id")
+    with (
+        NodeleaseCluster("peers", host="127.0.0.1", worker_count=1) as cluster,
+        distributed.Client(cluster) as dask_client,
+        tempfile.TemporaryDirectory(dir="/dev/shm") as directory,
+    ):
+        _, private_path = dask_client.submit(tempfile.mkstemp, dir="/dev/shm").result(TIMEOUT_S)
+        dask_client.submit(os.unlink, private_path).result(TIMEOUT_S)
+        error = dask_client.submit(write_row, path := Path(directory, "rows")).exception(TIMEOUT_S)
+        assert path.exists() or f"private {directory!r} hides" in str(error)

@@ -17,12 +17,12 @@ from dask.utils import parse_bytes, parse_timedelta
 from distributed.core import Status
 
 from nodelease import Allocation, Client, InvalidInputError, Work, Worker
-from nodelease.agent.containment.conflict_requests import SOCKET_VARIABLE
 from nodelease.client.specs import PathLike
 from nodelease.functions.dask_shuffles import HASH_SEED
 from nodelease.functions.dask_writes import WriteMode
 from nodelease.functions.module_path import add_module_path
 from nodelease.integrations.dask_appends import record_write_error, start_write
+from nodelease.integrations.dask_hidden_entries import select_hidden_paths
 from nodelease.integrations.dask_worker import CERTIFICATE_VARIABLE, KEY_VARIABLE, format_worker_name
 
 # Dask counts a worker that is reclaimed without notice against the tasks on it, and its default allows 3.
@@ -86,18 +86,18 @@ class NodeleaseCluster(distributed.LocalCluster):
             )
         self.scheduler.handlers["nodelease_start_write"] = self._start_write
         self.scheduler.handlers["nodelease_record_write_error"] = self._record_write_error
+        self.scheduler.handlers["nodelease_select_hidden_paths"] = select_hidden_paths
         module = "nodelease.integrations.dask_worker"
-        variables = {
+        keys = {
             CERTIFICATE_VARIABLE: self.security.tls_worker_cert,
             KEY_VARIABLE: self.security.tls_worker_key,
-            SOCKET_VARIABLE: "1",
         }
         try:
             self.allocation = Allocation(
                 pilot,
                 [sys.executable, "-P", "-m", module, self.scheduler_address, str(signal_number)],
                 config_path,
-                environment=_get_nanny_environment() | add_module_path(environment) | variables,
+                environment=_get_nanny_environment() | add_module_path(environment) | keys,
                 on_reclaim=self._retire_worker,
                 on_poll=lambda allocation: self._start_coroutine(self._publish_load(allocation)).result(
                     SCHEDULER_TIMEOUT_S

@@ -1,53 +1,59 @@
-"""Fails the tasks of a `NodeleaseCluster` worker once a private temporary entry has hidden the machine's.
+"""Fails a task of `NodeleaseCluster` whose private /dev/shm hides an entry of the client's.
 
-By itself, the init compares the directories only at the worker's exit, after Dask has reported the results.
+The init compares the two directories only at the worker's exit, after Dask has reported the results. The
+worker cannot see the machine's directory, so it asks the scheduler, which can if it runs on that machine.
 """
 
-import asyncio
+import contextlib
 import os
-import socket
-import stat
+from pathlib import Path
+from typing import Any
 
-import msgspec
-
-from nodelease.agent.containment.conflict_requests import SOCKET_VARIABLE
-from nodelease.launch.control import MAX_PACKET_BYTES, DirectoryReply
+from nodelease.agent.containment.hidden_entries import is_empty_directory
+from nodelease.agent.containment.private_directories import MEMORY_DIRECTORY
 from nodelease.protocol.errors import NodeleaseError
 
-KILL_TIMEOUT_S = 5.0  # From the init's exit to the worker's death.
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
 class HiddenEntryCheck:
     def __init__(self) -> None:
-        """Standard input is no socket without private directories, or under an agent of 0.4.0."""
-        self._socket: socket.socket | None = None
-        self._conflict_count = 0  # At the worker's start.
-        if os.environ.pop(SOCKET_VARIABLE, None) and stat.S_ISSOCK(os.fstat(0).st_mode):
-            self._socket = socket.socket(fileno=os.dup(0))
-            with open(os.devnull, "rb") as null_file:
-                os.dup2(null_file.fileno(), 0)
+        self._is_enabled = True
 
-    async def read_initial_count(self) -> None:
-        self._conflict_count = (await self._call_init()).conflict_count
+    async def find_error(self, scheduler: Any) -> NodeleaseError | None:
+        with contextlib.suppress(OSError):  # The scheduler has closed, or the directory does not exist.
+            device = os.stat(MEMORY_DIRECTORY).st_dev
+            if self._is_enabled and (paths := _list_private_paths(device)):
+                hidden_paths = await scheduler.nodelease_select_hidden_paths(
+                    boot_id=_BOOT_ID_PATH.read_text(), device=device, paths=paths
+                )
+                self._is_enabled = hidden_paths is not None
+                if hidden_paths:
+                    return NodeleaseError(
+                        f"the worker's private {os.fsdecode(hidden_paths[0])!r} hides the machine's, so "
+                        "writes to it are discarded; create the NodeleaseCluster again with that path in a "
+                        "variable of `environment`, or use a shared file system"
+                    )
+        return None
 
-    async def find_error(self) -> NodeleaseError | None:
-        """The error persists, because a later task may write to a file that is still open."""
-        try:
-            error = (await self._call_init()).error
-        except (OSError, msgspec.DecodeError) as call_error:
-            await asyncio.sleep(KILL_TIMEOUT_S)  # The loss of the node must repeat the task, not fail it.
-            return NodeleaseError(f"cannot ask the init to check the private directories: {call_error}")
-        if not error:
-            return None
-        return NodeleaseError(f"{error}; a new NodeleaseCluster takes such a variable in `environment`")
 
-    async def _call_init(self) -> DirectoryReply:
-        if self._socket is None:
-            return DirectoryReply()
-        reader, writer = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with reader:
-            with writer:
-                socket.send_fds(self._socket, [b"%d" % self._conflict_count], [writer.fileno()])
-            reader.setblocking(False)
-            reply = await asyncio.get_running_loop().sock_recv(reader, MAX_PACKET_BYTES)
-        return msgspec.json.decode(reply, type=DirectoryReply)
+def select_hidden_paths(boot_id: str, device: int, paths: list[bytes]) -> list[bytes] | None:
+    """Return this user's entries among `paths`, or None if `device` does not hide this machine's."""
+    if boot_id != _BOOT_ID_PATH.read_text() or device == os.stat(MEMORY_DIRECTORY).st_dev:
+        return None
+    hidden_paths = []
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError):
+            if os.lstat(path).st_uid == os.geteuid():
+                hidden_paths.append(path)
+    return hidden_paths
+
+
+def _list_private_paths(device: int) -> list[bytes]:
+    """Omit empty directories, and the machine's mounted entries, which have another device."""
+    paths = []
+    for path in Path(MEMORY_DIRECTORY).iterdir():
+        with contextlib.suppress(OSError):  # Another task has deleted it.
+            if path.lstat().st_dev == device and not is_empty_directory(str(path)):
+                paths.append(bytes(path))
+    return paths

@@ -24,13 +24,11 @@ SIGNAL_TIMEOUT_S = 5.0  # From the signal of the sentinel to that of the worker.
 
 
 class ReclaimableWorker(distributed.Worker):
-    def __init__(
-        self, *arguments: Any, sentinel: Sentinel, hidden_entry_check: HiddenEntryCheck, **options: Any
-    ) -> None:
+    def __init__(self, *arguments: Any, sentinel: Sentinel, **options: Any) -> None:
         self.sentinel: Sentinel | None = sentinel
         self.is_signalled = False
         self.must_retire = asyncio.Event()
-        self._hidden_entry_check = hidden_entry_check
+        self._hidden_entry_check = HiddenEntryCheck()
         super().__init__(*arguments, **options)
 
     def handle_signal(self, *_: object) -> None:
@@ -56,7 +54,7 @@ class ReclaimableWorker(distributed.Worker):
                 )
         event = await super().execute(key, stimulus_id=stimulus_id)
         if isinstance(event, ExecuteSuccessEvent) and (
-            conflict := await self._hidden_entry_check.find_error()
+            conflict := await self._hidden_entry_check.find_error(self.scheduler)
         ):
             event = ExecuteFailureEvent.from_exception(
                 conflict, key=key, run_id=event.run_id, stimulus_id=event.stimulus_id
@@ -110,14 +108,9 @@ async def serve_until_signal(address: str, signal_number: int, sentinel: Sentine
         tls_client_key=key,
     )
     dask.config.set({"distributed.worker.http.routes": []})  # Dask's pages have no authentication.
-    directory = os.path.normpath(dask.config.get("temporary-directory", None) or "")
-    if directory.startswith(("/tmp/", "/var/tmp/")) and not os.path.exists(directory):
-        dask.config.set({"temporary-directory": None})  # Use TMPDIR: a new entry could hide the machine's.
-    await (hidden_entry_check := HiddenEntryCheck()).read_initial_count()
     async with ReclaimableWorker(
         address,
         sentinel=sentinel,
-        hidden_entry_check=hidden_entry_check,
         security=security,
         nthreads=int(os.environ["NODELEASE_SLOTS"]),
         name=format_worker_name(os.environ["NODELEASE_NODE"], int(os.environ["NODELEASE_TASK_ID"])),

@@ -24,7 +24,6 @@ from nodelease.agent.containment.channel import (
     LookUpAccount,
     ReadAttemptOutput,
 )
-from nodelease.agent.containment.conflict_requests import ConflictRequests
 from nodelease.agent.containment.emptiness import wait_in_strict_mode
 from nodelease.agent.containment.environment import Environments
 from nodelease.agent.containment.namespaces import enter_namespaces
@@ -114,16 +113,9 @@ class _Init:
             channel, poller, table, self._pipes, settings.spool, cgroups, directories
         )
         self._step_requests = StepRequests(self._environments, poller)
-        self._conflict_requests = ConflictRequests(directories, poller) if directories else None
         spawner = Spawner(self._threads, table, cgroups)
         self._starter = Starter(
-            self._supervisor,
-            self._accounts,
-            spawner,
-            self._pipes,
-            self._environments,
-            self._step_requests,
-            self._conflict_requests,
+            self._supervisor, self._accounts, spawner, self._pipes, self._environments, self._step_requests
         )
         self._commands: deque[AgentToInit] = deque()
         self._notice: Notice | None = None  # Until each main process has stopped, or its timeout.
@@ -212,8 +204,6 @@ class _Init:
                 supervisor.handle_awaited_exit(descriptor)
             elif descriptor == self._step_requests.descriptor:
                 self._step_requests.serve_request()
-            elif self._conflict_requests and descriptor == self._conflict_requests.descriptor:
-                self._conflict_requests.serve_request()
             else:
                 supervisor.outcomes.record_checkpoints()
         for attempt in answered_attempts:

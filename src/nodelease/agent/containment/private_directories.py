@@ -162,19 +162,6 @@ class PrivateDirectories:
         """Return why `command` has failed, or an empty string. `conflict_count` is that at its start."""
         if exit_code != 0:
             return self._describe_mounted_file(command)
-        if error := self.check_conflicts(conflict_count):
-            return error
-        if (directory := resolve_path(command.working_directory)) in self._machine_descriptors:
-            for entry in self._list_argument_entries(command) - self._mounted_files.keys():
-                if entry[0] == directory and _is_shareable(entry[1]) and os.path.lexists("/".join(entry)):
-                    return (
-                        f"working_directory={directory!r} is private, so {'/'.join(entry)!r} is deleted "
-                        "after the grant; submit the command from another directory"
-                    )
-        return ""
-
-    def check_conflicts(self, conflict_count: int) -> str:
-        """Describe the latest conflict since `conflict_count`, or return an empty string."""
         try:
             self._resolve_conflicts()
         except (OSError, ValueError) as error:
@@ -184,6 +171,13 @@ class PrivateDirectories:
                 f"a private {self._conflict_path!r} hid the machine's while the command ran, so writes to it "
                 "are discarded; pass its absolute path in an argument or variable, or add it to shared_paths"
             )
+        if (directory := resolve_path(command.working_directory)) in self._machine_descriptors:
+            for entry in self._list_argument_entries(command) - self._mounted_files.keys():
+                if entry[0] == directory and _is_shareable(entry[1]) and os.path.lexists("/".join(entry)):
+                    return (
+                        f"working_directory={directory!r} is private, so {'/'.join(entry)!r} is deleted "
+                        "after the grant; submit the command from another directory"
+                    )
         return ""
 
     def find_entries(self, texts: Iterable[str]) -> set[Entry]:

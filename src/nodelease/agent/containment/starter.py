@@ -5,7 +5,6 @@ from functools import partial
 
 from nodelease.agent.containment.account_switch import AccountSwitch
 from nodelease.agent.containment.attempt import Attempt
-from nodelease.agent.containment.conflict_requests import SOCKET_VARIABLE, ConflictRequests
 from nodelease.agent.containment.environment import Environments
 from nodelease.agent.containment.pipes import OutputPipes
 from nodelease.agent.containment.spawner import (
@@ -34,7 +33,6 @@ class Starter:
         pipes: OutputPipes,
         environments: Environments,
         step_requests: StepRequests,
-        conflict_requests: ConflictRequests | None,
     ) -> None:
         self.timed_starts: list[Attempt] = []  # Those that have had a `start_by_s`.
         self._supervisor = supervisor
@@ -43,7 +41,6 @@ class Starter:
         self._pipes = pipes
         self._environments = environments
         self._step_requests = step_requests
-        self._conflict_requests = conflict_requests
         self._tags = itertools.count(FIRST_ATTEMPT_TAG)
 
     def open_grant(self, grant: OpenContainment) -> None:
@@ -86,8 +83,6 @@ class Starter:
             if start.run_command is not None:
                 self._environments.prepare_command(start.run_command)
                 descriptors[0] = self._step_requests.open_socket()
-            elif self._conflict_requests and SOCKET_VARIABLE in command.environment:
-                descriptors[0] = self._conflict_requests.open_socket()
             attempt.conflict_count = self._environments.prepare_command(command)
             if (checkpoint_pipe := supervisor.outcomes.checkpoint_pipe) is not None:
                 checkpoint_pipe.add_variable(command.environment)
