@@ -45,6 +45,17 @@ CHECKPOINT_CASES = {  # Test ID: (script, signal_target)
         "trap 'printf state > checkpoint; exit' TERM; echo | (touch ready; sleep 600)",
         "all",
     ),
+    "foreground_child_on_a_named_pipe": (
+        "mkfifo pipe; exec 3<>pipe; trap 'printf state > checkpoint; exit' TERM; "
+        "sh -c ': >ready; exec sleep 600' <pipe; true",
+        "all",
+    ),
+    "unknown_filter_on_a_named_pipe": pytest.param(
+        "mkfifo pipe; sh -c ': >started; exec head -c 5' <pipe >checkpoint & exec 3>pipe; "
+        "trap 'printf state >&3; exit' TERM; until [ -e started ]; do :; done; : >ready; while :; do :; done",
+        "all",
+        marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="`head` gets the signal"),
+    ),
     "other_session": ("setsid -w $PYTHON handler.py > checkpoint; true", "all"),
     "stopped_task": (
         "trap 'printf state > checkpoint; exit' TERM; (sleep 0.2; touch ready) & kill -STOP $$",
@@ -232,12 +243,14 @@ def test_warning_does_not_truncate_the_input_of_a_handler(script, expected_text)
         "mkfifo pipe; $PYTHON dying started >pipe & sh counter <pipe",
         "$PYTHON dying started | sort >result & until [ -e started ] && is_handler $!; do :; done; "
         "touch ready; wait $!; wait $!",
+        f"sleep 600 | tee >(until [ -e started ]; do :; done; exec {DYING_READER} >/dev/null) "
+        "| sh -c ': >started; exec wc -l'",
         pytest.param(
             "$PYTHON dying started | sh counter",
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a handler"),
         ),
     ],
-    ids=["named_pipe", "sort", "anonymous_pipe"],
+    ids=["named_pipe", "sort", "reader_behind_tee", "anonymous_pipe"],
 )
 def test_warning_that_kills_a_writer_is_no_success(script):
     function = (
@@ -253,6 +266,16 @@ def test_warning_spares_the_reader_of_a_handlers_named_pipe():
         "until [ $warned ]; do :; done; exec 3>&-; wait $!"
     )
     assert run_warned_script(script)[0] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other reader of `tee` gets the signal")
+def test_warning_does_not_truncate_the_input_behind_a_tee_with_two_readers():
+    script = (
+        "exec $PYTHON reader <(sh -c 'until [ -e started ]; do :; done; . ./writer; exec seq 100000' "
+        "| tee >(exec sh -c ': >started; exec cat >/dev/null'))"
+    )
+    exit_code, text = run_warned_script(script)
+    assert (exit_code, text.count("\n")) == (0, 100002)
 
 
 def run_warned_script(script):

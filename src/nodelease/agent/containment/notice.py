@@ -31,6 +31,10 @@ STOP_TIMEOUT_S = 0.1
 
 _FUSE_DEVICE = "/dev/fuse"
 _CLEANUP_PROGRAMS = ("gzip", "sort", "xz")  # They catch a signal only to delete their files before they die.
+_PROGRESS_PROGRAMS = ("dd", "xz")  # At `_PROGRESS_SIGNALS`, they only print their progress, and continue.
+_PROGRESS_SIGNALS = (signal.SIGUSR1, signal.SIGALRM)
+# Any other reader of a named pipe may be the program that a shell waits for before it runs its trap.
+_FILTER_PROGRAMS = ("bzip2", "cat", "dd", "gzip", "lz4", "pigz", "sort", "tee", "xz", "zstd")
 _DESCRIPTOR_PATH_PATTERN = re.compile(rb"/(?:dev|proc/self)/fd/(\d+)")
 _STOP_SIGNALS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)  # SIGCONT discards them.
 
@@ -151,11 +155,16 @@ def _select_processes(
     spared_pids = {pid for pid in paths if pid != main_pid and _FUSE_DEVICE in map(_read_link, paths[pid])}
     candidates = [each for each in processes if each.pid not in spared_pids]
     catchers = {each for each in candidates if is_signal_handled(each.proc_pid, signal_number)}
-    handlers = {each for each in catchers if not _is_cleanup_program(each)}
+    progress_programs = _PROGRESS_PROGRAMS if signal_number in _PROGRESS_SIGNALS else ()
+    # These survive, so their readers are spared. They never exit at the signal, so their writers need it.
+    progress_reporters = {each for each in catchers if _read_program_name(each) in progress_programs}
+    handlers = {
+        each for each in catchers - progress_reporters if _read_program_name(each) not in _CLEANUP_PROGRAMS
+    }
     others = [each for each in candidates if each.pid != main_pid and each not in handlers]
     # A spared reader turns the death of its writer into exit code 0, so a warning spares fewer.
     readers = [each for each in others if not (is_warning and each in catchers)]
-    helpers = _select_helpers(handlers, readers, paths, is_anonymous_only=is_warning)
+    helpers = _select_helpers(handlers | progress_reporters, readers, paths, is_anonymous_only=is_warning)
     input_writers = _select_input_writers(handlers, others, paths) if is_warning and others else {}
     for writers in input_writers.values():
         writers -= {(each, pipe) for each, pipe in writers if each in helpers}
@@ -187,9 +196,16 @@ def _select_helpers(
         if is_anonymous_only:
             outputs = {target for target in outputs if target.startswith("pipe:")}
         matches = [match for target in outputs for match in descriptors.pop(target, ())]
-        writers = {reader for reader, path in matches if find_input_pipes([path])} - helpers
+        writers = {reader for reader, path in matches if _is_helper_input(reader, path)} - helpers
         helpers |= writers
     return helpers
+
+
+def _is_helper_input(reader: Process, path: str) -> bool:
+    return any(
+        pipe.startswith("pipe:") or _read_program_name(reader) in _FILTER_PROGRAMS
+        for pipe in find_input_pipes([path])
+    )
 
 
 def _select_input_writers(
@@ -224,8 +240,8 @@ def _find_handler_inputs(handler: Process, paths: list[str]) -> set[str]:
     return find_input_pipes(paths) | find_input_pipes(argument_paths, is_any_descriptor=True)
 
 
-def _is_cleanup_program(process: Process) -> bool:
-    return os.path.basename(_read_link(f"/proc/{process.proc_pid}/exe")) in _CLEANUP_PROGRAMS
+def _read_program_name(process: Process) -> str:
+    return os.path.basename(_read_link(f"/proc/{process.proc_pid}/exe"))
 
 
 def _is_pipe_writer(process: Process, pipe: str) -> bool:
