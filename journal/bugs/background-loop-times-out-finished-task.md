@@ -15,3 +15,6 @@ named pipe in a descendant, stays a filter.
 subshell whose input was never seen can be taken for a loop; see filter-killed-at-third-pipeline.md.
 
 **Tests.** `tests/reproductions/usage/background_loop_times_out_finished_task.py`, `tests/agent/test_output_filters.py`.
+
+**Open again.** CI showed it for 1 of 16 tasks at `c5d1eb89`, after a pass at `37ef1763`, so the script is expected to fail. The likely cause is
+`64767996`, since which a loop lives until the time limit and can count as a filter at that instant. That is not confirmed, and no fix was tried.
