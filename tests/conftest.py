@@ -72,22 +72,36 @@ def isolate_default_cluster(tmp_path_factory):
         yield
 
 
-@pytest.fixture
-def start_cluster(request, tmp_path):
-    """Return `start_cluster(node_count, slots, **options) -> LocalCluster`. Teardown stops the clusters."""
+@contextlib.contextmanager
+def open_cluster_factory(node, directory):
+    """Yield `start(node_count, slots, **options) -> LocalCluster`, and stop its clusters afterwards."""
     from nodelease.local.cluster import LocalCluster
 
     cluster_numbers = itertools.count(1)
     with contextlib.ExitStack() as stack:
 
         def start(node_count, slots, **options):
-            if node_count > LARGE_CLUSTER_NODE_COUNT and not request.node.get_closest_marker("large_cluster"):
+            if node_count > LARGE_CLUSTER_NODE_COUNT and not node.get_closest_marker("large_cluster"):
                 pytest.fail(
                     f"{node_count=} exceeds {LARGE_CLUSTER_NODE_COUNT}; add pytest.mark.large_cluster"
                 )
-            state_directory = tmp_path / f"cluster{next(cluster_numbers)}"
+            state_directory = directory / f"cluster{next(cluster_numbers)}"
             return stack.enter_context(LocalCluster.create(state_directory, node_count, slots, **options))
 
+        yield start
+
+
+@pytest.fixture
+def start_cluster(request, tmp_path):
+    """Return `start_cluster(node_count, slots, **options) -> LocalCluster`. Teardown stops the clusters."""
+    with open_cluster_factory(request.node, tmp_path) as start:
+        yield start
+
+
+@pytest.fixture(scope="module")
+def start_module_cluster(request, tmp_path_factory):
+    """Like `start_cluster`, for a cluster that the tests of a module share."""
+    with open_cluster_factory(request.node, tmp_path_factory.mktemp("module")) as start:
         yield start
 
 

@@ -1,4 +1,4 @@
-"""The README's known issues agree with the reproductions that are expected to fail."""
+"""The known issues agree with the reproductions that are expected to fail."""
 
 import re
 
@@ -6,7 +6,8 @@ from tests.documentation import ROOT
 from tests.reproductions.catalog import list_open_bugs, list_scripts
 
 
-def test_readme_lists_exactly_the_open_reproductions():
-    listed_names = re.findall(r"\(tests/reproductions/(\w+/\w+)\.py\)", (ROOT / "README.md").read_text())
+def test_known_issues_list_exactly_the_open_reproductions():
+    text = (ROOT / "docs/known-issues.md").read_text()
+    listed_names = re.findall(r"\(\.\./tests/reproductions/(\w+/\w+)\.py\)", text)
     assert sorted(listed_names) == sorted(list_open_bugs())
     assert set(listed_names) <= set(list_scripts())
