@@ -195,27 +195,6 @@ def test_pickled_path_of_any_length_names_its_entry():
         assert ("/tmp", "data") in EntryFinder(["/tmp"]).find_entries(list_command_texts(command))
 
 
-@pytest.mark.parametrize("path_type", [str, Path])
-@pytest.mark.parametrize("absent_count", [0, 2000, 20_000])
-def test_call_of_any_size_names_its_entries(path, tmp_path, path_type, absent_count):
-    from nodelease.agent.containment.named_entries import EntryFinder, list_command_texts
-    from nodelease.functions import payloads
-    from nodelease.protocol.message import Command
-
-    def write_file(data):
-        (tmp_path / "call").write_bytes(data)
-        return tmp_path / "call"
-
-    directory = create_directory(f"{path}-é")
-    names = [str(directory), f"/scratch/me{create_directory(path)}"]
-    paths = list(map(path_type, names + [f"/tmp/absent{index}" for index in range(absent_count)]))
-    request, _ = payloads.encode_call((list, (paths,), {}), write_file)
-    assert payloads.decode_value(payloads.run_call(request)[0]) == paths
-    texts = list_command_texts(Command(("worker",), worker_request=request))
-    entries = EntryFinder(["/tmp"]).find_entries(texts)
-    assert ("/tmp", directory.name) in entries and ("/tmp", path.name) not in entries
-
-
 @pytest.mark.skipif(not IS_ROOT, reason="needs a root agent")
 def test_link_keeps_its_owner_and_a_replaced_shared_path_is_current(path):
     """`fs.protected_symlinks` decides by the link's owner."""

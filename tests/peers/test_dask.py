@@ -2,10 +2,8 @@ import http.client
 import os
 import signal
 import subprocess
-import tempfile
 import threading
 from concurrent.futures import CancelledError
-from pathlib import Path
 
 import dask.array
 import dask.bag
@@ -18,7 +16,6 @@ import pytest
 from msgspec.structs import replace
 
 from nodelease import Executor, InvalidInputError, NodeleaseError
-from nodelease.integrations import dask_hidden_entries
 from nodelease.integrations.dask import NodeleaseCluster
 from nodelease.verify.waiting import wait_until
 
@@ -323,31 +320,3 @@ def test_scale_and_adapt_take_the_options_of_dask(client, monkeypatch):
         wait_for_workers(2)
         cluster.adapt(minimum_cores=5, maximum_cores=7, interval="100ms", wait_count=3, target_duration="1s")
         wait_for_workers(3)
-
-
-@pytest.mark.parametrize(
-    "is_same_machine",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(raises=AssertionError, reason="only the init sees that /dev/shm")
-        ),
-    ],
-)
-def test_write_to_a_hidden_directory_is_no_success(client, tmp_path, monkeypatch, is_same_machine):
-    def write_row(path):
-        path.parent.mkdir(exist_ok=True)
-        path.write_text("row")
-
-    if not is_same_machine:
-        (tmp_path / "boot_id").write_text("other")
-        monkeypatch.setattr(dask_hidden_entries, "_BOOT_ID_PATH", tmp_path / "boot_id")
-    with (
-        NodeleaseCluster("peers", host="127.0.0.1", worker_count=1) as cluster,
-        distributed.Client(cluster) as dask_client,
-        tempfile.TemporaryDirectory(dir="/dev/shm") as directory,
-    ):
-        _, private_path = dask_client.submit(tempfile.mkstemp, dir="/dev/shm").result(TIMEOUT_S)
-        dask_client.submit(os.unlink, private_path).result(TIMEOUT_S)
-        error = dask_client.submit(write_row, path := Path(directory, "rows")).exception(TIMEOUT_S)
-        assert path.exists() or f"private {directory!r} hides" in str(error)

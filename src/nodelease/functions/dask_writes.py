@@ -10,7 +10,7 @@ from typing import Any, Literal
 
 import cloudpickle
 
-from nodelease.functions.named_paths import CallPickler, pickle_with_paths
+from nodelease.functions.call_pickler import CallPickler, pickle_value
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 
 WriteMode = Literal["append", "truncate"]
@@ -43,7 +43,7 @@ def pickle_call(call: tuple[Any, Any, Any]) -> bytes:
         if not pickler.has_append:
             return buffer.getvalue()
         call = (_run_first_attempt, (function, *args), kwargs)
-    return pickle_with_paths(call)
+    return pickle_value(call)
 
 
 def _refuse_process_local_lock(task: Any) -> None:

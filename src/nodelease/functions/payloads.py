@@ -14,7 +14,6 @@ from nodelease.functions.dask_shuffles import refuse_disk_shuffle
 from nodelease.functions.dask_writes import pickle_call
 from nodelease.functions.exception_pickler import pickle_exception
 from nodelease.functions.file_copies import forget_memmaps, require_unchanged_memmaps
-from nodelease.functions.named_paths import create_path_excerpts
 from nodelease.functions.result_unpickler import unpickle_result
 
 MAX_INLINE_CALL_BYTES = 16 * 2**10  # A larger call is a file, and the queue stores only its path.
@@ -40,16 +39,15 @@ def encode_call(call: tuple[Any, Any, Any], write_file: Callable[[bytes], Path])
     refuse_disk_shuffle(call[0], data)
     if len(data) <= MAX_INLINE_CALL_BYTES:
         return _INLINE_CALL + data, None
-    excerpts = create_path_excerpts(data)
     path = write_file(data)
-    return _FILE_CALL + os.fsencode(path) + excerpts, path
+    return _FILE_CALL + os.fsencode(path), path
 
 
 def run_call(request: bytes, load_call: Callable[[bytes], Any] = pickle.loads) -> tuple[bytes, int]:
     """Return the encoded result and the attempt's exit code."""
     try:
         kind, data = request[:1], request[1:]
-        if kind == _FILE_CALL:
+        if kind == _FILE_CALL:  # A request that 0.5.0 has stored may continue after a null byte.
             data = Path(os.fsdecode(data.partition(b"\0")[0])).read_bytes()
         elif kind != _INLINE_CALL:
             raise ValueError(f"the request has the unknown {kind=}; use one nodelease version on all hosts")

@@ -22,7 +22,6 @@ from nodelease.functions.dask_shuffles import HASH_SEED
 from nodelease.functions.dask_writes import WriteMode
 from nodelease.functions.module_path import add_module_path
 from nodelease.integrations.dask_appends import record_write_error, start_write
-from nodelease.integrations.dask_hidden_entries import select_hidden_paths
 from nodelease.integrations.dask_worker import CERTIFICATE_VARIABLE, KEY_VARIABLE, format_worker_name
 
 # Dask counts a worker that is reclaimed without notice against the tasks on it, and its default allows 3.
@@ -86,7 +85,6 @@ class NodeleaseCluster(distributed.LocalCluster):
             )
         self.scheduler.handlers["nodelease_start_write"] = self._start_write
         self.scheduler.handlers["nodelease_record_write_error"] = self._record_write_error
-        self.scheduler.handlers["nodelease_select_hidden_paths"] = select_hidden_paths
         module = "nodelease.integrations.dask_worker"
         keys = {
             CERTIFICATE_VARIABLE: self.security.tls_worker_cert,

@@ -9,13 +9,12 @@ from typing import Any
 
 import dask
 import distributed
-from distributed.worker_state_machine import ExecuteFailureEvent, ExecuteSuccessEvent, RescheduleEvent
+from distributed.worker_state_machine import ExecuteFailureEvent, RescheduleEvent
 
 from nodelease.agent.sentinel import Sentinel, fork_sentinel
 from nodelease.functions.dask_writes import create_append_error
 from nodelease.functions.module_path import restore_python_path
 from nodelease.integrations.dask_appends import find_write_mode, read_csv_sizes
-from nodelease.integrations.dask_hidden_entries import HiddenEntryCheck
 
 CERTIFICATE_VARIABLE = "NODELEASE_DASK_CERTIFICATE"
 KEY_VARIABLE = "NODELEASE_DASK_KEY"
@@ -28,7 +27,6 @@ class ReclaimableWorker(distributed.Worker):
         self.sentinel: Sentinel | None = sentinel
         self.is_signalled = False
         self.must_retire = asyncio.Event()
-        self._hidden_entry_check = HiddenEntryCheck()
         super().__init__(*arguments, **options)
 
     def handle_signal(self, *_: object) -> None:
@@ -53,12 +51,6 @@ class ReclaimableWorker(distributed.Worker):
                     error, key=key, run_id=run_id, stimulus_id=stimulus_id
                 )
         event = await super().execute(key, stimulus_id=stimulus_id)
-        if isinstance(event, ExecuteSuccessEvent) and (
-            conflict := await self._hidden_entry_check.find_error(self.scheduler)
-        ):
-            event = ExecuteFailureEvent.from_exception(
-                conflict, key=key, run_id=event.run_id, stimulus_id=event.stimulus_id
-            )
         if mode and isinstance(event, ExecuteFailureEvent):
             may_repeat = sizes is not None and sizes == await asyncio.to_thread(read_csv_sizes, task)
             with contextlib.suppress(OSError):  # The scheduler has closed.
