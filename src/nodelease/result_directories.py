@@ -6,6 +6,9 @@ of the task's own account may call these functions.
 A later queue repeats those names under another queue id, and a restored one with other epochs. So the node
 creates an empty marker file, `ID.ATTEMPT-QUEUE_ID-epochEPOCH`, beside the directory. Whoever sees that file
 sees the file system that the node saw.
+
+A result is written once: nothing here moves, replaces or deletes `DIRECTORY/ID`. Its receipt names its task,
+so a task that the restore of a backup has queued again recognizes it.
 """
 
 import contextlib
@@ -19,6 +22,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from nodelease.files import sync_path
 from nodelease.protocol.errors import ConflictError, NodeleaseError, NotFoundError
 from nodelease.protocol.message import Command
 
@@ -26,8 +30,7 @@ if TYPE_CHECKING:  # Every agent imports this module.
     from nodelease.protocol.tasks import TaskSpec
 
 STAGING_VARIABLE = "NODELEASE_STAGING_DIRECTORY"  # In a task's environment: `DIRECTORY/.attempts-PILOT`.
-QUEUE_ATTRIBUTE = "user.nodelease.queue"  # Of an attempt's directory: its queue id.
-GENERATION_ATTRIBUTE = "user.nodelease.generation"  # The generation base of its epoch, unless that is 0.
+RECEIPT_NAME = ".nodelease-result"  # In a published result: "QUEUE_ID ID".
 STALE_RETRY_DURATION_S = 1.0
 WRAPPER_ARGUMENT_COUNT = 4
 
@@ -37,24 +40,15 @@ _REFUSAL_ERRNOS = {errno.EEXIST, errno.ENOTEMPTY, errno.ENOTDIR, errno.EACCES, e
 _ATTEMPT_PATTERN = re.compile(r"([0-9]{1,18})\.[0-9]+")
 
 
-def wrap_command(
-    command: tuple[str, ...], result_id: int | None = None, *, is_restored: bool = False
-) -> tuple[str, ...]:
+def wrap_command(command: tuple[str, ...], result_id: int | None = None) -> tuple[str, ...]:
     """Return a command that creates the attempt's empty directory, and then executes `command`.
-
-    An existing result is another queue's, so the attempt fails: that result would be taken for its own. With
-    `is_restored` it is that of a success which the restore of a backup has undone, and it is moved away.
 
     The wrapper is part of a stored task, and agents up to release 0.4.0 run it. Later ones do its work
     themselves, by the `ResultTarget` of the launch.
     """
     name = "$NODELEASE_TASK_ID" if result_id is None else result_id
     path = f'"${{{STAGING_VARIABLE}%/*}}/{name}"'
-    if is_restored:
-        backup_path = f'"${STAGING_VARIABLE}/before-restore-{name}.$NODELEASE_EPOCH"'
-        action = f'mkdir -p "${STAGING_VARIABLE}" && mv {path} {backup_path} || exit 127'
-    else:
-        action = f'echo "nodelease: result_directory already has {name}; use another one" >&2; exit 127'
+    action = f'echo "nodelease: result_directory already has {name}; use another one" >&2; exit 127'
     script = (
         "export NODELEASE_RESULT_DIRECTORY="
         f'"${{{STAGING_VARIABLE}:?}}/$NODELEASE_TASK_ID.$NODELEASE_ATTEMPT"; '
@@ -100,24 +94,44 @@ def list_staged_task_ids(staging_directory: str) -> list[int]:
     return sorted({int(match[1]) for match in map(_ATTEMPT_PATTERN.fullmatch, names) if match})
 
 
+def format_receipt(queue_id: str, result_id: int) -> bytes:
+    return f"{queue_id} {result_id}\n".encode()
+
+
+def read_receipt(result_path: Path) -> bytes:
+    """Return no bytes if `result_path` is absent or has no receipt."""
+    try:
+        return (result_path / RECEIPT_NAME).read_bytes()
+    except (FileNotFoundError, NotADirectoryError, IsADirectoryError, PermissionError):
+        return b""
+
+
 def publish_attempt(
     staging_directory: str,
     task_id: int,
     attempt: int,
     original_id: int | None = None,
     marker_suffix: str = "",
+    *,
+    queue_id: str = "",
 ) -> bool:
     """Publish the recorded `attempt`, under `original_id` for a resubmitted task, and delete earlier ones.
 
-    Return False if it was published before. Raise NotFoundError if `staging_directory` lacks the attempt or
-    the marker with `marker_suffix`, and ConflictError if the file system refuses the rename.
+    Return False if the task's result was published before. Raise NotFoundError if `staging_directory` lacks
+    the attempt or the marker with `marker_suffix`, and ConflictError if the result exists or the file system
+    refuses the rename. Without `queue_id`, the result gets no receipt.
     """
     recorded_path = Path(staging_directory, f"{task_id}.{attempt}")
     target_path = recorded_path.parent.parent / str(original_id or task_id)
+    receipt = format_receipt(queue_id, original_id or task_id) if queue_id else b""
     try:
-        if marker_suffix:
-            _require_marker(Path(f"{recorded_path}{marker_suffix}"))
-        is_new = _rename_directory(recorded_path, target_path)
+        try:
+            _rename_attempt(recorded_path, target_path, marker_suffix, receipt)
+        except OSError:
+            revalidate_directories(reversed(recorded_path.parents))
+            if _is_published(recorded_path, target_path, marker_suffix, receipt):
+                return False
+            _rename_attempt(recorded_path, target_path, marker_suffix, receipt)
     except OSError as error:
         is_missing = isinstance(error, FileNotFoundError) and os.path.isdir(staging_directory)
         is_refused = error.errno in _REFUSAL_ERRNOS
@@ -125,7 +139,7 @@ def publish_attempt(
         raise error_type(f"cannot rename {recorded_path} to {target_path}: {error.strerror}") from None
     for earlier_attempt in range(1, attempt):
         shutil.rmtree(recorded_path.with_suffix(f".{earlier_attempt}"), ignore_errors=True)
-    return is_new
+    return True
 
 
 def revalidate_directories(directories: Iterable[Path | str]) -> None:
@@ -148,33 +162,40 @@ def _is_stale(directory: Path | str) -> bool:
     return False
 
 
-def _require_marker(path: Path) -> None:
-    if not path.exists():
-        revalidate_directories(reversed(path.parents))
-        path.stat()
+def _is_published(recorded_path: Path, target_path: Path, marker_suffix: str, receipt: bytes) -> bool:
+    if receipt and (found_receipt := read_receipt(target_path)):
+        return found_receipt == receipt
+    # Publishers up to release 0.5.0 wrote no receipt.
+    has_marker = not marker_suffix or Path(f"{recorded_path}{marker_suffix}").exists()
+    return has_marker and target_path.exists() and not os.path.lexists(recorded_path)
 
 
-def _rename_directory(recorded_path: Path, target_path: Path) -> bool:
-    with contextlib.suppress(FileNotFoundError):
-        move_directory(recorded_path, target_path)
-        return True
-    revalidate_directories(reversed(recorded_path.parents))
-    try:
-        move_directory(recorded_path, target_path)
-    except FileNotFoundError:
-        if target_path.exists():
-            return False
-        raise
-    return True
-
-
-def move_directory(path: Path, target_path: Path) -> None:
-    """rename(2) needs write permission on `path` for its `..` entry, which a task may have removed."""
-    try:
-        path.rename(target_path)
-    except PermissionError:
-        if (mode := path.lstat().st_mode) & stat.S_IWUSR:
-            raise
-        path.chmod(stat.S_IMODE(mode) | stat.S_IWUSR)
-        path.rename(target_path)
+def _rename_attempt(recorded_path: Path, target_path: Path, marker_suffix: str, receipt: bytes) -> None:
+    if marker_suffix:
+        os.stat(f"{recorded_path}{marker_suffix}")
+    mode = recorded_path.lstat().st_mode
+    if os.path.lexists(target_path):  # rename(2) would replace a file or an empty directory.
+        raise OSError(errno.EEXIST, os.strerror(errno.EEXIST))
+    # The receipt and the `..` entry need permissions that a task may have removed.
+    is_protected = stat.S_ISDIR(mode) and mode & stat.S_IRWXU != stat.S_IRWXU
+    if is_protected:
+        recorded_path.chmod(stat.S_IMODE(mode) | stat.S_IRWXU)
+    if receipt and stat.S_ISDIR(mode):
+        _write_receipt(recorded_path, receipt)
+    recorded_path.rename(target_path)
+    if is_protected:
         target_path.chmod(stat.S_IMODE(mode))
+
+
+def _write_receipt(directory: Path, receipt: bytes) -> None:
+    """A task may have copied or linked another result's receipt, so the file is a new one.
+
+    It is as readable as `directory`, which lets every reader of the result copy all of it.
+    """
+    temporary_path = directory / f"{RECEIPT_NAME}.tmp"
+    temporary_path.write_bytes(receipt)
+    with contextlib.suppress(OSError):  # Some file systems have no modes.
+        temporary_path.chmod(directory.stat().st_mode & 0o644)
+    sync_path(temporary_path)
+    temporary_path.replace(directory / RECEIPT_NAME)
+    sync_path(directory)

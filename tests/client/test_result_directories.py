@@ -38,8 +38,7 @@ def test_only_the_recorded_success_is_published(start_cluster, tmp_path, monkeyp
     assert attempt > 1
     assert (directory / "1" / "image").read_text() == f"part of attempt {attempt}\nrest\n"
     assert sorted(path.name for path in directory.iterdir()) == [".attempts-p", "1"]
-    [queue_path] = (directory / ".attempts-p").glob(".queue-*")
-    assert {path.stem for path in (directory / ".attempts-p").iterdir() if path != queue_path} == {"2"}
+    assert {path.stem for path in (directory / ".attempts-p").iterdir()} == {"2"}
 
 
 def test_next_incarnation_or_a_client_completes_a_publication(start_cluster, tmp_path, monkeypatch):
@@ -53,7 +52,7 @@ def test_next_incarnation_or_a_client_completes_a_publication(start_cluster, tmp
         published_path = tmp_path / "out" / "1"
         pilot_pid = next(p.pid for p in cluster.list_processes() if p.role == "pilot")
         os.kill(pilot_pid, signal.SIGKILL)
-        (published_path / "other").rmdir()
+        os.removedirs(published_path / "other")
         wait_until((published_path / "image").exists, TIMEOUT_S, "the publication by the next incarnation")
         wait_until(lambda: client.get_task("p", 1).state == "succeeded", TIMEOUT_S, "the success")
         published_path.rename("out/.attempts-p/1.1")  # As a pilot of release 0.4.0 can leave it.
@@ -69,12 +68,12 @@ def test_next_incarnation_or_a_client_completes_a_publication(start_cluster, tmp
         obstruction = 'mkdir -p "out/$NODELEASE_TASK_ID/other"; touch "$NODELEASE_RESULT_DIRECTORY/image"'
         client.submit_tasks("p", [["sh", "-c", obstruction]], result_directory="out")
         client.submit_tasks("p", [TaskSpec(command=("test", "-e", "out/3/image"), after=(3,))])
-        assert "Directory not empty" in client.wait_for_tasks("p", [3], timeout_s=TIMEOUT_S).publication_error
+        assert "File exists" in client.wait_for_tasks("p", [3], timeout_s=TIMEOUT_S).publication_error
         assert client.wait_for_tasks("p", [1], timeout_s=TIMEOUT_S).publication_error is None
         with pytest.raises(typer.Exit):
             wait_and_report(client, "p", TIMEOUT_S, id_ranges=[(3, 3)])
         assert "result directory of a dependency" in client.get_task("p", 4).explanation
-        os.rmdir("out/3/other")
+        os.removedirs("out/3/other")
         summary = client.wait_for_tasks("p", [3, 4], timeout_s=TIMEOUT_S)
         assert (summary.counts["succeeded"], summary.publication_error) == (2, None)
 

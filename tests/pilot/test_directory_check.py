@@ -15,7 +15,7 @@ from nodelease.protocol.errors import InvalidInputError, UnavailableError
 def test_paused_publisher_makes_a_submission_unavailable(tmp_path, monkeypatch):
     async def check_directories():
         process = publisher_process.PublisherProcess(getpass.getuser())
-        publisher = Publisher(None, None, TaskQueue(), process)
+        publisher = Publisher(None, None, TaskQueue(), "p-a", process)
         monkeypatch.setattr(publisher_process, "REPLY_TIMEOUT_S", 120)
         with pytest.raises(InvalidInputError, match="not a writable directory"):
             await publisher.require_writable_directory("/dev/null/out/.attempts-p")

@@ -69,7 +69,7 @@ def recovered_pilot(tmp_path, monkeypatch):
     queue, store, staging_directory = TaskQueue(), MemoryStore(), str(tmp_path / "out/.attempts-p")
     append_success(queue, staging_directory, is_version_3=True)
     queue.take_records()
-    publisher = Publisher(store, store, queue, InProcessPublisher())
+    publisher = Publisher(store, store, queue, "p-a", InProcessPublisher())
     asyncio.run(store_value(store, LIST_NAME, [staging_directory]))
     with monkeypatch.context() as patch:
         patch.setattr(os, "listdir", fail_listing)
@@ -119,7 +119,7 @@ def test_purge_waits_for_the_commit_of_a_result_without_output_files(tmp_path):
 def test_hung_directory_delays_no_other_and_is_published_once_it_answers(tmp_path, monkeypatch):
     queue, store = TaskQueue(), MemoryStore()
     process = PublisherProcess(pwd.getpwuid(os.getuid()).pw_name)
-    publisher = Publisher(store, store, queue, process)
+    publisher = Publisher(store, store, queue, "p-a", process)
 
     async def publish_success(name):
         append_success(queue, str(tmp_path / name / ".attempts-p"))
@@ -149,7 +149,7 @@ def test_hung_directory_delays_no_other_and_is_published_once_it_answers(tmp_pat
     assert (queue.staging_errors, sorted(os.listdir(tmp_path / "a"))[1:]) == ({}, ["1", "2", "3"])
 
 
-def test_only_a_task_from_before_a_restore_replaces_its_published_directory(tmp_path):
+def test_wrapper_for_older_agents_moves_no_result_after_a_restore(tmp_path):
     spec = TaskSpec(
         command=wrap_command(("true",)), environment={STAGING_VARIABLE: f"{tmp_path}/.attempts-p"}
     )
@@ -168,8 +168,8 @@ def test_only_a_task_from_before_a_restore_replaces_its_published_directory(tmp_
         exit_codes.append(
             subprocess.run(command.argv, env=os.environ | command.environment | variables).returncode
         )
-    assert exit_codes == [0, 127]
-    assert sorted(os.listdir(tmp_path / ".attempts-p")) == ["1.1", "before-restore-1.7"]
+    assert exit_codes == [127, 127]
+    assert sorted(os.listdir(tmp_path)) == ["1", str(harness.queue.next_id - 1)]
 
 
 @pytest.mark.parametrize("is_mounted", [True, False])
@@ -177,7 +177,7 @@ def test_unpublished_success_of_version_3_is_published_once_the_mount_is_present
     queue, store, staging_directory = TaskQueue(), MemoryStore(), str(tmp_path / "out/.attempts-p")
     append_success(queue, staging_directory, is_version_3=True)
     asyncio.run(store_value(store, LIST_NAME, [staging_directory]))
-    publisher = Publisher(store, store, queue, InProcessPublisher())
+    publisher = Publisher(store, store, queue, "p-a", InProcessPublisher())
     directory = (tmp_path / "out").rename(tmp_path / ("out" if is_mounted else "unmounted"))
     asyncio.run(publisher.recover())
     asyncio.run(publisher.retry_publications(None))
@@ -212,7 +212,7 @@ def test_failed_listing_does_not_hold_dependents_of_other_directories(tmp_path):
     (tmp_path / "unreadable").rename(tmp_path / "moved")
     (tmp_path / "unreadable").symlink_to("unreadable")  # ELOOP, also for root.
     asyncio.run(store_value(store, LIST_NAME, directories))
-    publisher = Publisher(store, store, queue, InProcessPublisher())
+    publisher = Publisher(store, store, queue, "p-a", InProcessPublisher())
     asyncio.run(publisher.recover())
     asyncio.run(publisher.retry_publications(lambda: asyncio.sleep(0)))
     assert [queue.find_unpublished_task([(task_id, task_id)]) for task_id in (1, 2)] == [1, None]

@@ -41,7 +41,7 @@ def test_task_gets_the_latest_directories_and_those_of_its_dependencies(monkeypa
 
 def test_publications_outlast_a_failover_until_they_expire(tmp_path, monkeypatch):
     queue, store, records = TaskQueue(), MemoryStore(), []
-    publisher = Publisher(store, store, queue, InProcessPublisher())
+    publisher = Publisher(store, store, queue, "p-a", InProcessPublisher())
     for name, now_s in (("a", 0), ("b", RETENTION_S / 2)):
         monkeypatch.setattr("nodelease.pilot.publisher.read_clock_s", lambda now_s=now_s: now_s)
         append_success(queue, str(tmp_path / name / ".attempts-p"))
@@ -51,7 +51,7 @@ def test_publications_outlast_a_failover_until_they_expire(tmp_path, monkeypatch
 
     queue = TaskQueue()
     queue.replay(records)
-    publisher = Publisher(store, store, queue, InProcessPublisher())
+    publisher = Publisher(store, store, queue, "p-a", InProcessPublisher())
     asyncio.run(publisher.recover())
     assert str(tmp_path / "a") in queue.recent_publications.list_result_directories([(1, 1)])
     monkeypatch.setattr("nodelease.pilot.publisher.read_clock_s", lambda: 2 * RETENTION_S)
@@ -64,7 +64,7 @@ def test_dependent_gets_the_results_of_its_parents_that_its_own_node_has_written
     queue, store = TaskQueue(), MemoryStore()
     for _ in range(3):
         append_success(queue, str(tmp_path / ".attempts-p"))
-    publisher = Publisher(store, store, queue, InProcessPublisher())
+    publisher = Publisher(store, store, queue, "p-a", InProcessPublisher())
     asyncio.run(publisher.write_batch(queue.take_records()))
     asyncio.run(publisher.publish_new_attempts())
     append_tasks(queue, Submission(key="dependent", tasks=[TaskSpec(command=("true",), after=(2, 3))]))

@@ -23,7 +23,7 @@ from tests.pilot.test_publisher import InProcessPublisher, MemoryStore, append_s
 @pytest.fixture
 def staged_pilot(tmp_path):
     queue, store = TaskQueue(), MemoryStore()
-    publisher = Publisher(store, store, queue, InProcessPublisher())
+    publisher = Publisher(store, store, queue, "p-a", InProcessPublisher())
     append_success(queue, str(tmp_path / "out/.attempts-p"))
     asyncio.run(publisher.write_batch(records := queue.take_records()))
     return publisher, queue, records
@@ -43,7 +43,7 @@ def test_successor_without_the_mount_publishes_once_it_returns(staged_pilot, tmp
     (tmp_path / "out").rename(tmp_path / "shared")
     queue, store = TaskQueue(), MemoryStore()
     queue.replay(staged_pilot[2])
-    publisher = Publisher(store, store, queue, InProcessPublisher())
+    publisher = Publisher(store, store, queue, "p-a", InProcessPublisher())
     asyncio.run(publisher.recover())
     asyncio.run(publisher.publish_new_attempts())
     assert "cannot rename" in asyncio.run(views.list_tasks(queue, 0, 1, "running")).tasks[0].reason
@@ -52,15 +52,18 @@ def test_successor_without_the_mount_publishes_once_it_returns(staged_pilot, tmp
     assert (queue.get_state(1), (tmp_path / "out/1").exists()) == ("succeeded", True)
 
 
-def test_failed_sync_is_repeated_before_the_success(staged_pilot, monkeypatch):
+@pytest.mark.parametrize("failing_name", [".nodelease-result.tmp", "1.1", "out"])
+def test_failed_sync_is_repeated_before_the_success(staged_pilot, tmp_path, monkeypatch, failing_name):
     def fail_sync(descriptor):
-        raise OSError(errno.EIO, os.strerror(errno.EIO))
+        if os.readlink(f"/proc/self/fd/{descriptor}").endswith(f"/{failing_name}"):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
 
     publisher, queue, _ = staged_pilot
     with monkeypatch.context() as patch:
         patch.setattr(os, "fsync", fail_sync)
         asyncio.run(publisher.publish_new_attempts())
-    assert queue.get_state(1) == "running" and "cannot sync" in queue.staging_errors[1]
+    assert queue.get_state(1) == "running" and "Input/output error" in queue.staging_errors[1]
+    assert (tmp_path / "out/1").exists() == (failing_name == "out")
     asyncio.run(publisher.retry_publications(None))
     assert (queue.get_state(1), queue.staging_errors) == ("succeeded", {})
 
@@ -97,7 +100,7 @@ def test_reply_after_the_timeout_counts(tmp_path, monkeypatch):
     monkeypatch.setattr("nodelease.pilot.publisher_process.REPLY_TIMEOUT_S", 0)
     queue, store, staging_directory = TaskQueue(), MemoryStore(), str(tmp_path / ".attempts-p")
     process = PublisherProcess(pwd.getpwuid(os.getuid()).pw_name)
-    publisher = Publisher(store, store, queue, process)
+    publisher = Publisher(store, store, queue, "p-a", process)
     append_success(queue, staging_directory)
     asyncio.run(publish_slowly())
     assert queue.get_state(1) == "succeeded"
@@ -108,7 +111,7 @@ def test_successor_revalidates_a_result_on_the_node_that_wrote_it(staged_pilot, 
     asyncio.run(publisher.publish_new_attempts())
     successor_queue, store = TaskQueue(), publisher._storage
     successor_queue.replay(records + queue.take_records())
-    asyncio.run(Publisher(store, store, successor_queue, InProcessPublisher()).recover())
+    asyncio.run(Publisher(store, store, successor_queue, "p-a", InProcessPublisher()).recover())
     assert successor_queue.recent_publications.list_node_results("node", [(1, 1)]) == (f"{tmp_path}/out/1",)
 
 
@@ -129,7 +132,7 @@ def test_refused_rename_fails_the_attempt_at_the_timeout(staged_pilot, tmp_path,
     monkeypatch.setattr("nodelease.pilot.publisher.MISSING_TIMEOUT_S", 0)
     asyncio.run(publisher.retry_publications(None))
     assert queue.get_state(1) == "failed"
-    assert b"Directory not empty" in queue.tasks[1].history[-1].outcome.stderr.inline
+    assert b"File exists" in queue.tasks[1].history[-1].outcome.stderr.inline
 
 
 def test_successor_without_the_mount_cancels_no_task_that_may_be_published(staged_pilot, tmp_path):
@@ -138,7 +141,7 @@ def test_successor_without_the_mount_cancels_no_task_that_may_be_published(stage
     (tmp_path / "out").rename(tmp_path / "shared")
     queue, store = TaskQueue(), MemoryStore()
     queue.replay(records)
-    successor = Publisher(store, store, queue, InProcessPublisher())
+    successor = Publisher(store, store, queue, "p-a", InProcessPublisher())
     asyncio.run(successor.recover())
     queue.append(Cancelled([(1, 1)]))
     asyncio.run(successor.publish_new_attempts())
@@ -154,7 +157,7 @@ def test_failed_listing_holds_no_dependent_of_a_published_success(staged_pilot, 
     successor_queue.replay(records + queue.take_records())
     with monkeypatch.context() as patch:
         patch.setattr(os, "listdir", fail_listing)
-        asyncio.run(Publisher(store, store, successor_queue, InProcessPublisher()).recover())
+        asyncio.run(Publisher(store, store, successor_queue, "p-a", InProcessPublisher()).recover())
     assert successor_queue.find_unpublished_task([(1, 1)]) is None
 
 

@@ -6,6 +6,7 @@ The paths come from that user, so the pilot's own privileges must never apply to
 import contextlib
 import os
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -16,13 +17,14 @@ from nodelease.files import sync_path
 from nodelease.protocol.errors import ConflictError, NodeleaseError, NotFoundError
 from nodelease.protocol.publication import PublicationReply, PublicationRequest
 from nodelease.result_directories import (
-    GENERATION_ATTRIBUTE,
-    QUEUE_ATTRIBUTE,
     list_staged_task_ids,
-    move_directory,
     publish_attempt,
     require_writable_staging_directory,
 )
+
+THREAD_COUNT = 16  # Concurrent syncs of receipts share the file system's commits and round trips.
+
+_threads = ThreadPoolExecutor(THREAD_COUNT)
 
 
 def _sync_publications(staging_directory: str) -> None:
@@ -36,38 +38,14 @@ def _sync_publications(staging_directory: str) -> None:
             os.close(descriptor)
 
 
-def _list_ascii_names(directory: str) -> list[str]:
-    """Another name is no result's, and JSON may not encode it."""
-    return [name for name in os.listdir(directory) if name.isascii()]
-
-
-def _restore_results(request: PublicationRequest, reply: PublicationReply) -> None:
-    if request.restored_directory:
-        with contextlib.suppress(FileNotFoundError):
-            reply.staging_names = _list_ascii_names(request.restored_directory)
-            reply.result_names = _list_ascii_names(os.path.dirname(request.restored_directory))
-    for path in request.inspected_paths:
-        with contextlib.suppress(OSError):
-            if os.getxattr(path, QUEUE_ATTRIBUTE) == request.queue_id.encode():
-                reply.inodes[path] = os.lstat(path).st_ino
-                is_set = GENERATION_ATTRIBUTE in os.listxattr(path)
-                reply.generation_bases[path] = int(os.getxattr(path, GENERATION_ATTRIBUTE)) if is_set else 0
-    for path, target, inode in request.moves:
-        if not os.path.lexists(target) and os.lstat(path).st_ino == inode:
-            move_directory(Path(path), Path(target))
-    for directory in {Path(target).parent for _, target, _ in request.moves}:
-        sync_path(directory)
-
-
 def handle_request(request: PublicationRequest) -> PublicationReply:
     reply = PublicationReply()
-    try:
-        _restore_results(request, reply)
-    except OSError as error:
-        reply.errors.append(str(error))
-    for staging_directory, task_id, attempt, original_id, marker_suffix in request.attempts:
+    futures = [
+        _threads.submit(publish_attempt, *each, queue_id=request.queue_id) for each in request.attempts
+    ]
+    for (staging_directory, task_id, attempt, *_), future in zip(request.attempts, futures, strict=True):
         try:
-            publish_attempt(staging_directory, task_id, attempt, original_id, marker_suffix)
+            future.result()
             reply.settled_task_ids.add(task_id)
         except NodeleaseError as error:
             if isinstance(error, NotFoundError):

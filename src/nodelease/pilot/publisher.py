@@ -44,14 +44,11 @@ CommitWaiter = Callable[[], Awaitable[None]]
 _logger = logging.getLogger(__name__)
 
 
-def _describe_attempt(task: TaskStatus, generation_base: int) -> StagedAttempt:
-    """The marker is deleted after the success, which a restore may have undone."""
+def _describe_attempt(task: TaskStatus) -> StagedAttempt:
+    """The marker is deleted after the success. If a restore undoes that, the receipt is the proof."""
     directory, outcome = task.entry.spec.environment[STAGING_VARIABLE], task.history[-1].outcome
-    has_marker = task.is_staged and outcome.epoch >= generation_base
-    original_id, marker_suffix = (
-        task.entry.get_original_id(task.id),
-        outcome.marker_suffix if has_marker else "",
-    )
+    original_id = task.entry.get_original_id(task.id)
+    marker_suffix = outcome.marker_suffix if task.is_staged else ""
     return StagedAttempt(directory, task.id, outcome.attempt_id.attempt, original_id, marker_suffix)
 
 
@@ -71,12 +68,14 @@ class Publisher:
         log: QueueLog,
         storage: ValueStorage,
         queue: TaskQueue,
+        queue_id: str,
         process: PublisherPool,
         get_health: Callable[[], NodeHealth | None] = lambda: None,
     ) -> None:
         self._log = log
         self._storage = storage
         self._queue = queue
+        self._queue_id = queue_id
         self._process = process
         self._get_health = get_health
         self._stored_directories: set[str] = set()  # Under `RECENT_LIST_NAME`.
@@ -177,7 +176,7 @@ class Publisher:
             if queue.get_state(task_id) is None:
                 del unpublished[task_id]
         task_ids = itertools.islice(queue.staging_errors, MAX_RETRIED_ATTEMPT_COUNT)
-        attempts = [_describe_attempt(queue.tasks[task_id], queue.generation_base) for task_id in task_ids]
+        attempts = [_describe_attempt(queue.tasks[task_id]) for task_id in task_ids]
         attempts += itertools.islice(unpublished.values(), MAX_RETRIED_ATTEMPT_COUNT)
         await self._publish_attempts(attempts)
         if self._unlisted_directories or self._absent_directories:
@@ -199,7 +198,7 @@ class Publisher:
         for task_id in itertools.islice(task_ids, MAX_SCANNED_TASK_COUNT):
             task = await views.find_status(queue, task_id)
             if task and task.entry.spec.environment.get(STAGING_VARIABLE) in self._unlisted_directories:
-                queue.unpublished_attempts[task_id] = _describe_attempt(task, queue.generation_base)
+                queue.unpublished_attempts[task_id] = _describe_attempt(task)
             queue.unlisted_stop_id = task_id
             await queue.source.yield_control()
 
@@ -213,7 +212,7 @@ class Publisher:
             self._add_staged_task(task)
 
     def _add_staged_task(self, task: TaskStatus) -> None:
-        attempt = _describe_attempt(task, self._queue.generation_base)
+        attempt = _describe_attempt(task)
         self._new_attempts.setdefault(attempt.staging_directory, []).append(attempt)
         self._has_new_attempts.set()
         self._queue.recent_publications.add_tasks(attempt.staging_directory, task.id, task.id, read_clock_s())
@@ -243,7 +242,7 @@ class Publisher:
                     task = await views.load_status(self._queue, task_id)
                     is_staged = task.entry.spec.environment.get(STAGING_VARIABLE) == directory
                     if is_staged and task.phase == "succeeded":
-                        attempts.append(_describe_attempt(task, self._queue.generation_base))
+                        attempts.append(_describe_attempt(task))
         if attempts:
             if wait_for_commit is not None:
                 await wait_for_commit()
@@ -264,8 +263,8 @@ class Publisher:
         async def publish_group(directory: str, group: list[StagedAttempt]) -> None:
             for start in range(0, len(group), MAX_REQUEST_ATTEMPT_COUNT):
                 batch = group[start : start + MAX_REQUEST_ATTEMPT_COUNT]
-                reply = await self._process.send_request(directory, PublicationRequest(batch))
-                self._apply_reply(batch, reply)
+                request = PublicationRequest(batch, queue_id=self._queue_id)
+                self._apply_reply(batch, await self._process.send_request(directory, request))
 
         groups = itertools.groupby(sorted(attempts), key=lambda attempt: attempt.staging_directory)
         await asyncio.gather(*(publish_group(directory, list(group)) for directory, group in groups))

@@ -18,7 +18,6 @@ from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.log.storage import SiteStorage, retry_call
 from nodelease.pilot.publisher import Publisher
 from nodelease.pilot.publisher_process import PublisherPool
-from nodelease.pilot.restored_results import ResultRestorer
 from nodelease.pilot.waiters import Waiters
 from nodelease.protocol.allocation import (
     LeaseRenewed,
@@ -227,9 +226,8 @@ class PilotService(PilotDriver):
                 await asyncio.sleep(RECOVERY_ERROR_DURATION_S)
             raise
         process = PublisherPool(allocation.user)
-        restorer = ResultRestorer(queue, allocation.queue_id, storage, process)
-        await restorer.restore_results(get_generation_base(self._incarnation))
-        self.publisher = publisher = Publisher(log, storage, queue, process, self._get_node_health)
+        publisher = Publisher(log, storage, queue, allocation.queue_id, process, self._get_node_health)
+        self.publisher = publisher
         await publisher.recover()
         self._start_task(publisher.run_publications(self.wait_for_commit))
         _logger.info("serving the queue", extra={"incarnation": self._incarnation, "tasks": queue.counts})

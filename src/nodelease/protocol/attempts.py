@@ -49,9 +49,7 @@ class ResultTarget(Part, frozen=True):
     """The published result of a task is `DIRECTORY/result_id`."""
 
     result_id: int
-    is_restored: (
-        bool  # An existing result is that of a success which a restore has undone, so it is moved away.
-    )
+    is_restored: bool  # Always False, and ignored. It keeps the field order that release 0.5.0 decodes.
     marker_suffix: str  # See `nodelease.result_directories`.
 
 

@@ -21,17 +21,10 @@ class PublicationRequest(Struct):
     listed_directories: list[str] = []  # Staging directories.
     checked_directory: str = ""  # A staging directory that the user must be able to create or write to.
     deleted_markers: list[str] = []  # Paths.
-    restored_directory: str = ""  # A staging directory, to list together with its parent.
-    inspected_paths: list[str] = []
-    queue_id: str = ""
-    moves: list[tuple[str, str, int]] = []  # A path, its target, and the inode that it must have.
+    queue_id: str = ""  # Of `attempts`, for their receipts.
 
 
 class PublicationReply(Struct):
-    staging_names: list[str] = []  # In `restored_directory`.
-    result_names: list[str] = []  # In its parent.
-    inodes: dict[str, int] = {}  # Of the `inspected_paths` that an attempt of `queue_id` has created.
-    generation_bases: dict[str, int] = {}  # Of the attempts that have created the paths of `inodes`.
     staged_task_ids: dict[str, list[int]] = {}  # By listed directory.
     absent_directories: list[str] = []  # Of those: deleted, or below a missing mount.
     errors: list[str] = []

@@ -8,66 +8,40 @@ from collections.abc import Callable
 from pathlib import Path
 
 from nodelease.protocol.attempts import ResultTarget
-from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.message import Command
-from nodelease.result_directories import (
-    GENERATION_ATTRIBUTE,
-    QUEUE_ATTRIBUTE,
-    get_attempt_directory,
-    move_directory,
-)
+from nodelease.result_directories import format_receipt, get_attempt_directory, read_receipt
 
 _DEFAULT_ACL_ATTRIBUTE = "system.posix_acl_default"
 
 
-def create_attempt_directory(
+def prepare_attempt(
     command: Command, target: ResultTarget, queue_id: str, is_abandoned: Callable[[], bool]
-) -> None:
-    """Raise ValueError if the result exists: it is another queue's, and would be taken for this task's."""
+) -> Command | None:
+    """Create the attempt's directory, or return the command to run instead if the task has its result.
+
+    That command has neither a directory nor a marker, so it succeeds only if the pilot finds the receipt too.
+    Raise ValueError if the result is not this task's.
+    """
     path = Path(get_attempt_directory(command))
     umask = command.inheritance.umask if command.inheritance else None
     result_path = path.parent.parent / str(target.result_id)
-    queue_path = path.parent / f".queue-{queue_id}"  # Its time is that of the queue's first attempt here.
-    if result_path.exists():
-        if not target.is_restored:
-            raise ValueError(f"result_directory already has {target.result_id}; use another one")
-        origin = _read_attribute(result_path, QUEUE_ATTRIBUTE)
-        if origin != queue_id.encode() and (origin or _may_be_foreign(result_path, queue_path)):
+    if os.path.lexists(result_path):
+        if read_receipt(result_path) != format_receipt(queue_id, target.result_id):
             raise ValueError(
-                f"result_directory already has {target.result_id}, which may be another pilot's result or "
-                "one that the restore of a backup has undone; move it away and resubmit, or use another one"
+                f"result_directory already has {target.result_id}, without this task's receipt; "
+                "move it away and resubmit, or use another one"
             )
-        if is_abandoned():  # A later attempt may have published it meanwhile.
-            return
-        _create_directories(path.parent, umask)
-        epoch = command.environment["NODELEASE_EPOCH"]
-        move_directory(result_path, path.parent / f"before-restore-{target.result_id}.{epoch}")
+        message = f"nodelease: the command did not run, because this task has already published {result_path}"
+        return Command(("/bin/sh", "-c", 'printf "%s\\n" "$0" >&2', message), "/", {})
     if not _create_directories(path, umask) and not is_abandoned():
+        # A restore repeats attempt ids, and another backup may have recorded the former content as a success.
+        for marker_path in path.parent.glob(f"{path.name}-*"):
+            marker_path.unlink(missing_ok=True)
         shutil.rmtree(path)
         _create_directories(path, umask)
-    with contextlib.suppress(OSError):  # NFSv3 has no extended attributes.
-        if generation_base := get_generation_base(int(command.environment["NODELEASE_EPOCH"])):
-            os.setxattr(path, GENERATION_ATTRIBUTE, b"%d" % generation_base)
-        os.setxattr(path, QUEUE_ATTRIBUTE, queue_id.encode())
-    if not queue_path.exists():
-        with contextlib.suppress(FileExistsError):  # Another node's earlier time must stay.
-            queue_path.touch(exist_ok=False)
     if not is_abandoned():
         Path(f"{path}{target.marker_suffix}").touch()
-
-
-def _may_be_foreign(result_path: Path, queue_path: Path) -> bool:
-    """Return False only if this queue alone has used the directory, since before the result's last change.
-
-    `st_ctime` is only an upper bound of the publication's time, because a `chmod` advances it. So it can
-    show that a result is foreign, but not that it is this queue's.
-    """
-    staging_path = queue_path.parent
-    return (
-        list(result_path.parent.glob(".attempts-*")) != [staging_path]
-        or list(staging_path.glob(".queue-*")) != [queue_path]
-        or result_path.stat().st_ctime < queue_path.stat().st_mtime
-    )
+    return None
 
 
 def _create_directories(path: Path, umask: int | None) -> bool:
@@ -88,13 +62,13 @@ def _create_directories(path: Path, umask: int | None) -> bool:
         expected_mode = mode & ~0o777 | 0o777 & ~umask | stat.S_IRWXU
         if mode != expected_mode:
             with contextlib.suppress(OSError):  # Some file systems have no modes.
-                if not _read_attribute(path, _DEFAULT_ACL_ATTRIBUTE):  # It applies instead of the umask.
+                if not _has_default_acl(path):  # It applies instead of the umask.
                     path.chmod(expected_mode)
     return True
 
 
-def _read_attribute(path: Path, name: str) -> bytes:
+def _has_default_acl(path: Path) -> bool:
     try:
-        return os.getxattr(path, name)
+        return bool(os.getxattr(path, _DEFAULT_ACL_ATTRIBUTE))
     except OSError:
-        return b""
+        return False

@@ -13,7 +13,7 @@ from functools import partial
 
 from msgspec import Struct
 
-from nodelease.agent.containment.attempt_directory import create_attempt_directory
+from nodelease.agent.containment.attempt_directory import prepare_attempt
 from nodelease.agent.containment.call_threads import Call, CallThreads
 from nodelease.agent.containment.cgroups import ContainmentCgroups
 from nodelease.agent.containment.posix_spawn import EncodedVariables, spawn_process
@@ -172,7 +172,7 @@ def _prepare_files(spawn: Spawn, revalidations: list[Revalidation]) -> str:
         revalidation.wait_for_end()
     if start.result_target is not None:
         try:
-            create_attempt_directory(
+            replacement = prepare_attempt(
                 spawn.command, start.result_target, start.queue_id, lambda: spawn.is_abandoned
             )
         except OSError as error:
@@ -181,6 +181,8 @@ def _prepare_files(spawn: Spawn, revalidations: list[Revalidation]) -> str:
             raise error_type(
                 f"cannot create the result directory {error.filename}: {error.strerror}"
             ) from None
+        if replacement is not None:
+            spawn.command = start.command = replacement
     return _find_program(spawn)
 
 

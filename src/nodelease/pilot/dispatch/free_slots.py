@@ -75,10 +75,9 @@ def create_launch(
     result_target = None
     if (argv := get_submitted_command(spec)) != spec.command:
         original_id = entry.get_original_id(task.id)
-        is_restored = (original_id or task.id) < queue.restored_stop_id
         marker_suffix = format_marker_suffix(queue_id, authority.epoch)
-        result_target = ResultTarget(original_id or task.id, is_restored, marker_suffix)
-        command = replace(command, argv=wrap_command(argv, original_id, is_restored=is_restored))
+        result_target = ResultTarget(original_id or task.id, is_restored=False, marker_suffix=marker_suffix)
+        command = replace(command, argv=wrap_command(argv, original_id))
     stale_directories = queue.recent_publications.list_result_directories(entry.dependencies)
     if entry.dependencies:
         stale_directories += queue.recent_publications.list_node_results(node, entry.dependencies)

@@ -1,0 +1,136 @@
+"""A result is written once. The node's and the publisher's steps run here on a real directory."""
+
+import os
+import random
+import shutil
+import subprocess
+
+import pytest
+
+from nodelease.agent.containment.attempt_directory import prepare_attempt
+from nodelease.protocol.attempts import ResultTarget
+from nodelease.protocol.errors import ConflictError, NotFoundError
+from nodelease.protocol.message import Command
+from nodelease.result_directories import (
+    RECEIPT_NAME,
+    STAGING_VARIABLE,
+    format_marker_suffix,
+    publish_attempt,
+)
+
+
+def run_attempt(directory, value, queue_id="p-a", epoch=1, task_id=1):
+    """Write `value` in attempt 1, or return the command that the node runs instead."""
+    staging_path = directory / ".attempts-p"
+    environment = {"NODELEASE_TASK_ID": str(task_id), "NODELEASE_ATTEMPT": "1"}
+    command = Command(("true",), "/", environment | {STAGING_VARIABLE: str(staging_path)})
+    # Pilots of release 0.5.0 send `is_restored`.
+    target = ResultTarget(task_id, is_restored=True, marker_suffix=format_marker_suffix(queue_id, epoch))
+    if (replacement := prepare_attempt(command, target, queue_id, lambda: False)) is None:
+        (staging_path / f"{task_id}.1/value").write_text(value)
+    return replacement
+
+
+def publish_result(directory, queue_id="p-a", epoch=1, task_id=1):
+    suffix = format_marker_suffix(queue_id, epoch)
+    return publish_attempt(f"{directory}/.attempts-p", task_id, 1, None, suffix, queue_id=queue_id)
+
+
+@pytest.mark.parametrize(
+    "change",
+    ["true", "chmod -R a-w 1", "rm -r .attempts-p", "mkdir .attempts-other", "cp -r 1 2; rm -r 1; mv 2 1"],
+)
+def test_repeated_task_adopts_its_own_result(tmp_path, change):
+    run_attempt(tmp_path, "first")
+    assert publish_result(tmp_path)
+    subprocess.run(change, shell=True, cwd=tmp_path, check=True)
+    replacement = run_attempt(tmp_path, "second", epoch=2)
+    process = subprocess.run(replacement.argv, capture_output=True, text=True, check=True)
+    assert "did not run" in process.stderr and str(tmp_path / "1") in process.stderr
+    assert not publish_result(tmp_path, epoch=2)
+    assert (tmp_path / "1/value").read_text() == "first"
+
+
+@pytest.mark.parametrize("change", ["true", "chmod g+w 1", "rm -r .attempts-p", f"rm 1/{RECEIPT_NAME}"])
+def test_task_fails_on_the_result_of_another_queue(tmp_path, change):
+    run_attempt(tmp_path, "other", "p-b")
+    publish_result(tmp_path, "p-b")
+    subprocess.run(change, shell=True, cwd=tmp_path, check=True)
+    with pytest.raises(ValueError, match="already has 1, without this task's receipt"):
+        run_attempt(tmp_path, "own")
+    assert (tmp_path / "1/value").read_text() == "other"
+
+
+def test_adoption_is_no_success_if_the_result_is_deleted_meanwhile(tmp_path):
+    run_attempt(tmp_path, "first")
+    publish_result(tmp_path)
+    assert run_attempt(tmp_path, "second", epoch=2)
+    shutil.rmtree(tmp_path / "1")
+    with pytest.raises(NotFoundError):
+        publish_result(tmp_path, epoch=2)
+    assert not (tmp_path / "1").exists()
+
+
+def test_recorded_success_does_not_publish_the_partial_attempt_of_another_generation(tmp_path):
+    run_attempt(tmp_path, "complete")
+    run_attempt(tmp_path, "partial", epoch=2)
+    with pytest.raises(NotFoundError):
+        publish_result(tmp_path)
+
+
+def test_missing_attempt_does_not_claim_the_result_of_another_queue(tmp_path):
+    run_attempt(tmp_path, "own")
+    (tmp_path / ".attempts-p/1.1").rename(tmp_path / "moved")
+    run_attempt(tmp_path, "other", "p-b")
+    publish_result(tmp_path, "p-b")
+    with pytest.raises(NotFoundError):
+        publish_result(tmp_path)
+
+
+def test_publication_does_not_replace_an_empty_result(tmp_path):
+    run_attempt(tmp_path, "own")
+    (tmp_path / "1").mkdir()
+    with pytest.raises(ConflictError):
+        publish_result(tmp_path)
+    assert not os.listdir(tmp_path / "1")
+
+
+@pytest.mark.parametrize("options", ["-a", "-al", "-as"])
+def test_copy_of_another_result_gets_its_own_receipt(tmp_path, options):
+    run_attempt(tmp_path, "first")
+    publish_result(tmp_path)
+    run_attempt(tmp_path, "second", task_id=2)
+    subprocess.run(["cp", "-f", options, f"{tmp_path}/1/.", tmp_path / ".attempts-p/2.1"], check=True)
+    publish_result(tmp_path, task_id=2)
+    assert [(tmp_path / name / RECEIPT_NAME).read_text() for name in "12"] == ["p-a 1\n", "p-a 2\n"]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_random_history_changes_no_result_and_records_no_foreign_one(tmp_path, monkeypatch, seed):
+    """Two queues share the directory. An attempt fails or is staged, and any backup may be restored."""
+    monkeypatch.setattr(os, "fsync", lambda descriptor: None)
+    generator, first_values = random.Random(seed), {}
+    records, backups = {}, [{}]  # By queue id and task id: the state, and the epoch of the attempt.
+    for epoch in range(1, 150):
+        key = queue_id, task_id = generator.choice(["p-a", "p-a", "p-b"]), generator.randint(1, 8)
+        action = generator.choice(["fail", "stage", "stage", "publish", "publish", "backup", "restore"])
+        state, staged_epoch = records.get(key, ("queued", 0))
+        try:
+            if action in ("fail", "stage") and state == "queued":
+                run_attempt(tmp_path, f"{queue_id} {action} {epoch}", queue_id, epoch, task_id)
+                records[key] = ("staged" if action == "stage" else "queued"), epoch
+            elif action == "publish" and state == "staged":
+                publish_result(tmp_path, queue_id, staged_epoch, task_id)
+                records[key] = "succeeded", staged_epoch
+        except (ValueError, ConflictError, NotFoundError):
+            records[key] = "failed", epoch
+        if action == "backup":
+            backups.append(dict(records))
+        elif action == "restore":
+            records = dict(generator.choice(backups[-3:]))
+        values = {int(path.parent.name): path.read_text() for path in tmp_path.glob("[0-9]/value")}
+        first_values = values | first_values
+        assert values == first_values
+        for (queue_id, task_id), (state, _) in records.items():
+            assert state != "succeeded" or values[task_id].startswith(f"{queue_id} stage")
+    assert first_values
