@@ -1,66 +1,15 @@
 """Fixtures for tests that run a local cluster."""
 
 import contextlib
-import fcntl
 import itertools
-import os
-import signal
-import tempfile
-import uuid
-from pathlib import Path
 
 import pytest
 
 from nodelease.client.config import CONFIG_VARIABLE
-from nodelease.local.processes import kill_process_trees
 from tests.cluster.support import REPLICA_COUNT
-from tests.slow import is_slow
 
 # A busy node uses about 12 pids, and kernel.pid_max may be 32768.
 LARGE_CLUSTER_NODE_COUNT = 200
-LARGE_CLUSTER_TIMEOUT_S = 1800  # Includes the wait for other large clusters.
-RUN_VARIABLE = "NODELEASE_TEST_RUN"  # Marks every process that one pytest run starts.
-
-collect_ignore = ["fault_harness", "operations", "reproductions"]  # Each has its own target in the Makefile.
-
-
-def pytest_configure(config):
-    if not hasattr(config, "workerinput"):
-        os.environ[RUN_VARIABLE] = uuid.uuid4().hex
-        # A shell starts a background job with SIGINT ignored, which the tested commands would inherit.
-        signal.signal(signal.SIGINT, signal.default_int_handler)
-
-
-@pytest.hookimpl(trylast=True)
-def pytest_sessionfinish(session, exitstatus):
-    """Kill what is left after Ctrl-C or a crash: pytest-xdist ends its workers before their teardown."""
-    if exitstatus != pytest.ExitCode.OK and not hasattr(session.config, "workerinput"):
-        kill_process_trees([], f"{RUN_VARIABLE}={os.environ[RUN_VARIABLE]}")
-
-
-@pytest.hookimpl(tryfirst=True)  # Before `-m` deselects.
-def pytest_collection_modifyitems(items):
-    for item in items:
-        if is_slow(item.nodeid):
-            item.add_marker(pytest.mark.slow)
-        if item.get_closest_marker("large_cluster"):
-            item.add_marker(pytest.mark.timeout(LARGE_CLUSTER_TIMEOUT_S), append=False)
-
-
-@contextlib.contextmanager
-def lock_large_cluster():
-    """Exclude the large clusters of this user's other workers and test runs."""
-    with Path(tempfile.gettempdir(), f"nodelease-tests-{os.getuid()}.lock").open("a") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        yield
-
-
-@pytest.fixture(autouse=True)
-def serialize_large_cluster(request):
-    with (
-        lock_large_cluster() if request.node.get_closest_marker("large_cluster") else contextlib.nullcontext()
-    ):
-        yield
 
 
 @pytest.fixture(autouse=True, scope="session")

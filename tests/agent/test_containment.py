@@ -338,7 +338,7 @@ async def start_task_and_stop_agent(site, task_id, deadline_field, duration_s):
     ("deadline_field", "end_reason", "kind"),
     [("lease_until_s", "lease_expired", "lost"), ("end_by_s", "end_time", "reclaimed")],
 )
-@pytest.mark.exclusive
+@pytest.mark.cores(2)
 @with_agent
 async def test_kernel_timer_kills_while_all_control_processes_are_stopped(
     site, deadline_field, end_reason, kind

@@ -29,12 +29,18 @@ def test_teardown_estimate_shortens_no_other_grant():
     assert run_fence(GRANT, teardown_s=50.0) == GRANT.lease_until_s
 
 
-@pytest.mark.xfail(strict=True, reason="only the pilot renews the node lease during a notice period")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the pilot renews the node lease during a notice period"
+)
 def test_notice_outlasts_the_node_lease_without_the_pilot():
     assert run_fence(GRANT, revoke=LONG_REVOKE) >= LONG_REVOKE.kill_at_s
 
 
-@pytest.mark.xfail(strict=True, reason="a frozen agent cannot move the timer when its tasks allocate more")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a frozen agent cannot move the timer when its tasks allocate more",
+)
 def test_loan_has_time_for_memory_that_no_prediction_has_covered():
     exit_duration_s = 4.4  # Of 24 GiB without the agent; see journal/heavy-victims.md.
     assert run_fence(LOAN) + exit_duration_s <= LOAN.end_by_s
@@ -51,7 +57,15 @@ def test_suspension_counts_against_no_walltime():
 
 @pytest.mark.parametrize(
     "arrival_s",
-    [1.0, pytest.param(6.0, marks=pytest.mark.xfail(strict=True, reason="`kill_at_s` is an absolute time"))],
+    [
+        1.0,
+        pytest.param(
+            6.0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="`kill_at_s` is an absolute time"
+            ),
+        ),
+    ],
 )
 def test_tasks_get_the_signal_of_a_delayed_revoke(arrival_s):
     assert Driver([GRANT, LAUNCH, arrival_s, Revoke(6, 0.0, 5.0)]).select_effects(SignalProcesses)

@@ -86,6 +86,7 @@ COLLAPSE_CASES = {  # Test id: (statement, whether the memory moves into huge pa
 }
 
 
+@pytest.mark.optional_kernel_feature
 @needs_collapse
 @pytest.mark.parametrize(("statement", "is_collapsed"), COLLAPSE_CASES.values(), ids=COLLAPSE_CASES)
 def test_only_fully_written_memory_is_collapsed_and_none_is_added(statement, is_collapsed):
@@ -196,6 +197,7 @@ RELEASE_CASES = {  # Test id: (statement, signal, exit code)
 }
 
 
+@pytest.mark.optional_kernel_feature
 @needs_release
 @pytest.mark.parametrize(
     ("statement", "signal_number", "exit_code"), RELEASE_CASES.values(), ids=RELEASE_CASES
@@ -213,6 +215,7 @@ def test_release_precedes_the_exit_and_the_parent_sees_no_difference(statement, 
         assert lines.readlines() == [b"released\n"] * 2
 
 
+@pytest.mark.optional_kernel_feature
 @needs_release
 def test_any_thread_takes_the_signal_after_a_group_stop():
     """The release is not asserted: PTRACE_CONT can end the exit stop."""
@@ -224,6 +227,7 @@ def test_any_thread_takes_the_signal_after_a_group_stop():
         assert victim.wait() == -signal.SIGTERM
 
 
+@pytest.mark.optional_kernel_feature
 @needs_release
 def test_release_follows_a_signal_that_an_untraced_thread_takes():
     with (
@@ -235,6 +239,7 @@ def test_release_follows_a_signal_that_an_untraced_thread_takes():
         assert lines.readlines() == [b"released\n"] * 2
 
 
+@pytest.mark.optional_kernel_feature
 @needs_release
 def test_tracer_survives_a_sigkill_between_a_group_stop_and_its_answer(monkeypatch):
     call_ptrace = kernel.call_ptrace
@@ -255,6 +260,7 @@ def test_tracer_survives_a_sigkill_between_a_group_stop_and_its_answer(monkeypat
         assert lines.readlines() == [b"released\n"] * 2
 
 
+@pytest.mark.optional_kernel_feature
 @needs_release
 def test_stopped_tracer_neither_keeps_its_tracee_alive_nor_loses_a_signal():
     with start_victim("") as (victim, pidfd), start_tracer(victim, pidfd, timeout_s=0.5) as (tracer_pid, _):
@@ -362,6 +368,7 @@ async def test_outcome_waits_while_a_collapse_holds_the_memory_of_an_ended_proce
         await teardown.close()
 
 
+@pytest.mark.optional_kernel_feature
 @needs_collapse
 @pytest.mark.parametrize("grace_s", [0.0, 30.0])
 @run_in_event_loop

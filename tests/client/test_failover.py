@@ -350,7 +350,6 @@ def test_urgent_request_without_answer_is_unavailable(mock_api, create_client, f
     assert (answer.id, answer.status, answer.state, answer.nodes) == ("scan", "unavailable", "unknown", [])
 
 
-@pytest.mark.exclusive
 def test_untrusted_certificate_is_named(mock_api, create_client, tmp_path):
     endpoint = mock_api.start_server()
     create_certificates(tmp_path / "other", {})

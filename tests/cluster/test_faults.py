@@ -30,7 +30,10 @@ PILOT_COUNT = 4
 RECOVERY_TIMEOUT_S = 90.0
 SINGLE_MACHINE_TARGETS = ["scheduler_leader", "store_leader", "store_follower", "pilots", "service_host"]
 
-pytestmark = pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "stop"])
+pytestmark = [
+    pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "stop"]),
+    pytest.mark.cores(4),
+]
 
 
 @pytest.fixture

@@ -42,7 +42,7 @@ def run_loan(cluster, start_workload, stopped_roles, notice_s=0):
 @pytest.mark.parametrize(
     "stopped_roles",
     # Without the agent, the keeper, the init and the tasks exit in sequence, all within `return_margin_s`.
-    ["pilot", "pilot scheduler", pytest.param("pilot scheduler store agent", marks=pytest.mark.exclusive)],
+    ["pilot", "pilot scheduler", pytest.param("pilot scheduler store agent", marks=pytest.mark.cores(4))],
 )
 def test_loan_returns_on_time(start_cluster, start_workload, stopped_roles, notice_s):
     cluster = start_cluster(LOANED_NODE_COUNT + 2, 2)

@@ -1,4 +1,4 @@
-"""Fixtures of the fault harness. `make test-faults` runs it; `make test` does not."""
+"""Fixtures of the fault harness."""
 
 import contextlib
 import subprocess

@@ -1,13 +1,14 @@
-"""`make test` runs fixed examples. `make test-fuzz` sets `NODELEASE_FUZZ_FACTOR` for more, at random."""
+"""Each test runs fixed examples, and in the release suite `RANDOM_FACTOR` times as many at random."""
 
 import functools
 import importlib
-import os
 
 import pytest
 from hypothesis import HealthCheck, settings
 from hypothesis.internal.constants_ast import Constants, constants_from_module
 
+RANDOM_FACTOR = 50
+RANDOM_MARKS = [pytest.mark.release, pytest.mark.timeout(1800)]
 PARSER_MODULES = (
     "nodelease.client.task_template",
     "nodelease.client.times",
@@ -28,9 +29,9 @@ def collect_parser_constants():
     return constants
 
 
-@pytest.fixture
-def create_settings(monkeypatch):
-    factor = int(os.environ.get("NODELEASE_FUZZ_FACTOR", 0))
+@pytest.fixture(params=["fixed", pytest.param("random", marks=RANDOM_MARKS)])
+def create_settings(request, monkeypatch):
+    factor = RANDOM_FACTOR if request.param == "random" else 0
     if not factor:
         # By default, Hypothesis draws constants from all imported modules, which depend on earlier tests.
         providers = "hypothesis.internal.conjecture.providers"

@@ -79,7 +79,8 @@ def measure_world_end_s(client, mpi, program):
     return duration_s
 
 
-@pytest.mark.exclusive
+@pytest.mark.release
+@pytest.mark.cores(4)
 def test_world_ends_within_2_s_of_a_crash(client, mpi, program):
     assert measure_world_end_s(client, mpi, program) < END_TIMEOUT_S
 

@@ -75,7 +75,7 @@ def run_agent_behind_proxies(cluster, name, tmp_path):
     [
         "none",
         "borrower_frozen",
-        pytest.param("agents_frozen", marks=pytest.mark.exclusive),
+        pytest.param("agents_frozen", marks=[pytest.mark.release, pytest.mark.cores(4)]),
         "node_cut_off",
         "schedulers_down",
     ],
@@ -150,7 +150,8 @@ def client(start_cluster):
         yield client
 
 
-@pytest.mark.exclusive
+@pytest.mark.release
+@pytest.mark.cores(4)
 def test_extension_does_not_interrupt_the_borrowers_tasks(client):
     client.start_pilot("borrower", 1, min_nodes=1, max_nodes=4)
     queue_big_job(client, window_s=12)

@@ -264,6 +264,7 @@ def test_foreign_files_are_never_deleted(run_local, state_directory):
     assert foreign_path.exists()
 
 
+@pytest.mark.release
 @pytest.mark.large_cluster
 def test_large_cluster_starts_and_stops(run_local, state_directory):
     node_count = min(1000, 32 * CORE_COUNT)

@@ -16,9 +16,11 @@ from nodelease.cli.main import run_command
 from nodelease.local.cluster import LocalCluster
 from nodelease.verify.waiting import wait_until
 from tests.cluster.support import inject_fault
+from tests.documentation import ROOT
 from tests.operations import load
 from tests.operations.load import TIMEOUT_S, run_load
 
+LATEST_RELEASE_COMMIT = "c6ec67e0"  # 0.5.0
 NODE_COUNT = 12
 AGENT_GROUP_SIZE = 4
 MAX_ELECTION_COUNT = 30
@@ -101,10 +103,20 @@ def run_load_of_build(python_path, config_path, evidence_directory):
     assert process.returncode == 0
 
 
-def test_rolling_upgrade_loses_no_task(tmp_path):
+@pytest.fixture
+def old_build(tmp_path):
+    """A virtual environment with the latest release."""
+    directory = tmp_path / "old-build"
+    subprocess.run([sys.executable, "-m", "venv", directory], check=True)
+    requirement = f"git+file://{ROOT}@{LATEST_RELEASE_COMMIT}"
+    command = [directory / "bin/pip", "install", "--constraint", ROOT / "constraints.txt", requirement]
+    subprocess.run(command, check=True)
+    return str(directory)
+
+
+@pytest.mark.timeout(900)
+def test_rolling_upgrade_loses_no_task(tmp_path, old_build):
     """Clients are upgraded last, so the load comes from the old release's SDK throughout."""
-    if not (old_build := os.environ.get("NODELEASE_OLD_BUILD")):
-        pytest.skip("needs OLD_BUILD, the virtual environment of the release to upgrade from")
     old_python_path = Path(old_build, "bin", "python")
     with LocalCluster(tmp_path / "cluster") as cluster:
         options = ["--nodes", NODE_COUNT, "--slots", 3, "--state-dir", cluster.state_directory]

@@ -6,7 +6,9 @@ from nodelease.protocol.allocation import Allocation
 from tests.pilot.harness import Harness, create_task
 
 
-@pytest.mark.xfail(strict=True, reason="nobody knows which admitted tasks a lost node has started")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nobody knows which admitted tasks a lost node has started"
+)
 def test_loss_of_a_pilot_and_a_node_counts_only_attempts_that_started():
     harness = Harness(node_count=1, slots=1)
     harness.submit(create_task(100, 10))

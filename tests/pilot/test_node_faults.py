@@ -95,7 +95,9 @@ def test_last_retry_waits_for_another_node_while_later_tasks_pass_it():
     assert [(node, each.task_id) for _, node, each in harness.starts[1:]] == [("n0", 2), ("n0", 3), ("n1", 2)]
 
 
-STREAK_WAITS = pytest.mark.xfail(strict=True, reason="A broken node would fail every waiting task for good.")
+STREAK_WAITS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A broken node would fail every waiting task for good."
+)
 
 
 @pytest.mark.parametrize("task_count", [1, 2, pytest.param(3, marks=STREAK_WAITS)])
@@ -194,7 +196,11 @@ def test_task_outlasts_a_lost_mount_of_a_working_directory_that_has_existed(is_r
     assert [harness.queue.get_state(task_id) == "failed" for task_id in (2, 3)] == [False, True]
 
 
-@pytest.mark.xfail(strict=True, reason="Only a second attempt could tell the node's fault from the task's.")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Only a second attempt could tell the node's fault from the task's.",
+)
 def test_broken_node_fails_no_task_without_retries():
     harness = start_harness(create_task(10, 200), broken_nodes=["n0"], node_count=8)
     harness.run_until_finished()

@@ -115,7 +115,10 @@ def test_successor_revalidates_a_result_on_the_node_that_wrote_it(staged_pilot, 
     assert successor_queue.recent_publications.list_node_results("node", [(1, 1)]) == (f"{tmp_path}/out/1",)
 
 
-@pytest.mark.xfail(reason="a launch revalidates only the latest `NODE_RESULT_COUNT` results of its node")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    reason="a launch revalidates only the latest `NODE_RESULT_COUNT` results of its node",
+)
 def test_old_result_is_revalidated_on_the_node_that_wrote_it(staged_pilot, tmp_path):
     publisher, queue, _ = staged_pilot
     for _ in range(NODE_RESULT_COUNT):

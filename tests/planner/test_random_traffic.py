@@ -1,4 +1,5 @@
 import os
+import random
 import subprocess
 import sys
 from collections import Counter
@@ -7,19 +8,34 @@ import pytest
 
 from tests.planner.driver import run_seed
 
-SEED_COUNT = 100  # In each test. `make test-simulator` runs more.
+SEED_COUNT = 200  # In each test.
 
 
-@pytest.mark.parametrize("first_seed", [0, SEED_COUNT])
+def find_violations(results):
+    return {result.seed: result.violations for result in results if result.violations}
+
+
+@pytest.mark.parametrize(
+    "first_seed",
+    [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(SEED_COUNT, 6000, SEED_COUNT))],
+)
 def test_oracle_finds_no_fault(first_seed):
-    results = [run_seed(seed) for seed in range(first_seed, first_seed + SEED_COUNT)]
-    assert {result.seed: result.violations for result in results if result.violations} == {}
+    seeds = range(first_seed, first_seed + SEED_COUNT)
+    results = [run_seed(seed) for seed in seeds if seed not in FAILING_SEEDS.values()]
+    assert find_violations(results) == {}
     expected_names = {
         *("urgent_started", "urgent_refused", "urgent_cancelled", "feasible_requests", "reserved_requests"),
         *("job_started", "job_cancelled", "pilot_started", "delayed_starts", "dry_runs", "emptied_nodes"),
         *("loaned_nodes", "extensions", "resizes", "drains", "faults", "failovers"),
     }
     assert expected_names - sum((result.counts for result in results), Counter()).keys() == set()
+
+
+@pytest.mark.release
+@pytest.mark.parametrize("batch_index", range(10))
+def test_oracle_finds_no_fault_for_fresh_seeds(batch_index):
+    seeds = random.SystemRandom().sample(range(10**7, 10**9), SEED_COUNT)
+    assert find_violations(map(run_seed, seeds)) == {}
 
 
 REGRESSION_SEEDS = {
@@ -51,6 +67,7 @@ REGRESSION_SEEDS = {
     "offer_of_an_emptied_node_beside_the_head": 1004025,
     "job_is_queued_again_after_its_kills": 9002327,
 }
+# This list only shrinks: a change that makes another seed fail is a regression.
 FAILING_SEEDS = {
     "floor_would_have_to_move_over_time": 1005243,
     "optional_node_held_by_an_earlier_request": 1013780,
@@ -67,7 +84,7 @@ def test_oracle_finds_no_fault_in_a_rare_situation(seed):
     assert not run_seed(seed).violations
 
 
-@pytest.mark.xfail(strict=True, reason="K-15: the planner fails these seeds")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner fails these seeds")
 @pytest.mark.parametrize("seed", FAILING_SEEDS.values(), ids=FAILING_SEEDS)
 def test_oracle_finds_no_fault_in_an_unsolved_situation(seed):
     assert not run_seed(seed).violations

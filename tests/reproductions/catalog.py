@@ -1,6 +1,9 @@
 """The names of the reproduction scripts, such as `tasks/delete_drops_accepted_tasks`."""
 
+import functools
 from pathlib import Path
+
+import pytest
 
 DIRECTORY = Path(__file__).parent
 
@@ -11,3 +14,13 @@ def list_scripts():
 
 def list_open_bugs():
     return (DIRECTORY / "open_bugs.txt").read_text().split()
+
+
+@functools.cache
+def read_marks():
+    """Return the marks of each script in marks.txt, whose lines are `NAME MARK[=COUNT]...`."""
+    marks = {}
+    for name, *words in map(str.split, (DIRECTORY / "marks.txt").read_text().splitlines()):
+        pairs = (word.split("=") for word in words)
+        marks[name] = [getattr(pytest.mark, mark)(*map(int, counts)) for mark, *counts in pairs]
+    return marks

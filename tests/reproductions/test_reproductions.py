@@ -4,18 +4,15 @@ import os
 import subprocess
 import sys
 import uuid
-import warnings
 from pathlib import Path
 
 import pytest
 
 from nodelease.local.processes import kill_process_trees
 from tests.documentation import ROOT
-from tests.reproductions.catalog import DIRECTORY, list_open_bugs, list_scripts
+from tests.reproductions.catalog import DIRECTORY, list_open_bugs, list_scripts, read_marks
 
-MAX_RUN_COUNT = 3  # Only a run without a verdict is repeated.
 RUN_TIMEOUT_S = 360  # A script ends itself after `support.SCRIPT_TIMEOUT_S`.
-EXCLUSIVE_SCRIPTS = ("node/notice_discards_finished_tasks",)  # Its 1,000 nodes need every core.
 SCRIPT_VARIABLE = "REPRODUCTION_RUN"  # Marks every process of one run of a script.
 
 
@@ -24,9 +21,8 @@ class ReproducedBugError(AssertionError):
 
 
 def create_parameter(name):
-    # Not strict, because a race can miss.
     mark = pytest.mark.xfail(name in list_open_bugs(), reason="open bug", raises=ReproducedBugError)
-    return pytest.param(name, marks=[mark, pytest.mark.exclusive] if name in EXCLUSIVE_SCRIPTS else mark)
+    return pytest.param(name, marks=[mark, *read_marks().get(name, [])])
 
 
 def run_script(name, log_path):
@@ -54,15 +50,12 @@ def run_script(name, log_path):
     return process.returncode, log_path.read_text(errors="replace")
 
 
-@pytest.mark.timeout(MAX_RUN_COUNT * RUN_TIMEOUT_S + 60)
+@pytest.mark.timeout(RUN_TIMEOUT_S + 60)
 @pytest.mark.parametrize("name", list(map(create_parameter, list_scripts())))
 def test_script(name, tmp_path):
-    for _ in range(MAX_RUN_COUNT):
-        exit_code, output = run_script(name, tmp_path / "output.log")
-        print(output)
-        if exit_code == 0:
-            return
-        if exit_code == 1 and "FAULT: " in output:
-            raise ReproducedBugError(output[-2000:])
-        warnings.warn(f"{name} has no verdict, with {exit_code=}: {output[-500:]}", stacklevel=1)
-    pytest.fail(f"{name} has no verdict in {MAX_RUN_COUNT} runs")
+    exit_code, output = run_script(name, tmp_path / "output.log")
+    print(output)
+    if exit_code == 1 and "FAULT: " in output:
+        raise ReproducedBugError(output[-2000:])
+    if exit_code != 0:
+        pytest.fail(f"{name} has no verdict, with {exit_code=}: {output[-500:]}", pytrace=False)

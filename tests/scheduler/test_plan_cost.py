@@ -197,7 +197,7 @@ def test_same_label_jobs_that_wait_for_reservations_do_not_each_shift_them(reser
     assert (add_jobs_and_count_calls() - first_count) / 5 < 2000
 
 
-@pytest.mark.xfail(strict=True, reason="one entry of any size is granted in one step")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one entry of any size is granted in one step")
 def test_no_step_grants_more_than_the_starting_node_count(monkeypatch):
     monkeypatch.setattr(backfill, "MAX_STARTING_NODE_COUNT", 10)
     cluster, owned_counts = Cluster(60), [0]

@@ -39,7 +39,9 @@ def test_node_is_offered_to_the_pilot_that_lost_it_after_an_offer_has_expired():
     assert name in cluster.list_nodes_of("pilot:a")
 
 
-@pytest.mark.xfail(strict=True, reason="K-27: a feasible urgent request precedes every queued job")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a feasible urgent request precedes every queued job"
+)
 def test_job_starts_during_a_stream_of_overlapping_requests():
     cluster = Cluster(4)
     request_id = cluster.request_urgent(1)

@@ -202,7 +202,11 @@ def test_node_that_rejoins_near_the_deadline_replaces_its_slow_substitutes():
     assert cluster.get_run(request_id).nodes == ["n00", "n01"]
 
 
-@pytest.mark.xfail(strict=True, reason="only nodes that have reported in the term show a leader's isolation")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="only nodes that have reported in the term show a leader's isolation",
+)
 def test_replica_that_is_cut_off_before_its_election_resigns_within_a_deadline():
     cluster = create_cluster(40, 0)
     cut_off_nodes(cluster, cluster.agents)
@@ -212,7 +216,9 @@ def test_replica_that_is_cut_off_before_its_election_resigns_within_a_deadline()
     assert cluster.scheduler.ledger.is_partitioned
 
 
-@pytest.mark.xfail(strict=True, reason="a handoff takes a node that answers late for silent")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a handoff takes a node that answers late for silent"
+)
 def test_live_nodes_that_answer_late_are_not_quarantined():
     cluster = create_cluster(40, 40)
     cluster.publish_costs("a", {name: index for index, name in enumerate(cluster.agents)})

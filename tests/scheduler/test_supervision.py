@@ -371,7 +371,9 @@ def test_restart_replaces_a_lost_node(cluster, kind, has_failover):
 
 
 @pytest.mark.xfail(
-    strict=True, reason="a node that is cut off cannot tell that from an outage of the schedulers"
+    strict=True,
+    raises=AssertionError,
+    reason="a node that is cut off cannot tell that from an outage of the schedulers",
 )
 def test_lost_rank_does_not_run_beside_its_replacement(cluster):
     run_id, [name] = cluster.start_run("job", 1, restarts=1)

@@ -1,4 +1,5 @@
 import os
+import random
 import subprocess
 import sys
 from collections import Counter
@@ -9,10 +10,21 @@ from tests.simulation.faults.event_loop import EventLoop
 from tests.simulation.faults.runner import FEASIBILITY_PROFILES, draw_profile, run_seed
 
 
-@pytest.mark.parametrize("first_seed", range(0, 24, 6))
+def list_failures(seeds):
+    return [(result.seed, result.detail) for result in map(run_seed, seeds) if result.failed_check]
+
+
+@pytest.mark.parametrize(
+    "first_seed", [0, 6, 12, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(18, 300, 6))]
+)
 def test_every_promise_holds(first_seed):
-    results = [run_seed(seed) for seed in range(first_seed, first_seed + 6)]
-    assert [(result.seed, result.detail) for result in results if result.failed_check] == []
+    assert list_failures(range(first_seed, first_seed + 6)) == []
+
+
+@pytest.mark.release
+@pytest.mark.parametrize("batch_index", range(30))
+def test_every_promise_holds_for_fresh_seeds(batch_index):
+    assert list_failures(random.SystemRandom().sample(range(10**7, 10**9), 50)) == []
 
 
 def test_seeds_reach_every_kind_of_fault_and_work():

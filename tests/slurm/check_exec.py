@@ -1,4 +1,4 @@
-"""`nodelease slurm exec` on the real Slurm of `make test-slurm`. `make test` does not collect this file."""
+"""`nodelease slurm exec` on a real Slurm. test_real_slurm.py runs this file."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""The bridge's pool and loans on a real Slurm. Only `make test-slurm` collects this file."""
+"""The bridge's pool and loans on a real Slurm. test_real_slurm.py runs this file."""
 
 import os
 import re

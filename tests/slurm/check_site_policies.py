@@ -1,4 +1,4 @@
-"""An unprivileged bridge, and the policies of a QOS. Only `make test-slurm` collects this file."""
+"""An unprivileged bridge, and the policies of a QOS. test_real_slurm.py runs this file."""
 
 import contextlib
 import pwd

@@ -1,4 +1,4 @@
-"""Urgent batch scripts on a real Slurm. Only `make test-slurm` collects this file."""
+"""Urgent batch scripts on a real Slurm. test_real_slurm.py runs this file."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""Fixtures of `make test-slurm`."""
+"""Fixtures of the checks on a real Slurm."""
 
 import contextlib
 import os

@@ -124,7 +124,9 @@ def test_every_step_of_a_pilot_precedes_those_of_an_agent(tmp_path: Path) -> Non
         "127.0.0.2",
         pytest.param(
             "127.0.0.1",
-            marks=pytest.mark.xfail(strict=True, reason="only the address tells a peer from a flood"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only the address tells a peer from a flood"
+            ),
         ),
     ],
 )
