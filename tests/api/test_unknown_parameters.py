@@ -16,6 +16,7 @@ def test_call_with_an_unread_parameter_changes_nothing(start_cluster):
     with Client(cluster.client_config_path, timeout_s=120) as client:
         client.start_pilot("p", 1)
         client.submit_tasks("p", [["sleep", "3600"]] * 2)
+        empty_array = {"key": "empty", "tasks": [{"command": ["true"], "array": []}]}
         for method, path, body, message in [
             ("POST", "/v1/pilots/p/stop?name=other", None, "'name' is unknown"),
             ("POST", "/v1/pilots/p/stop", {"nodes": 1}, "nodes"),
@@ -23,6 +24,9 @@ def test_call_with_an_unread_parameter_changes_nothing(start_cluster):
             ("POST", "/v1/pilots/p/tasks/purge?id_ranges=2", None, "'id_ranges' is unknown"),
             ("GET", "/v1/pilots/p/tasks?status=failed", None, "'status' is unknown.*state"),
             ("GET", "/v1/pilots/p/tasks?state=failed&state=queued", None, "'state' is repeated"),
+            ("GET", "/v1/pilots/p/tasks?wait=0&wait=1", None, "'wait' is repeated"),
+            ("POST", "/v1/pilots/p/stop?call_id=a&call_id=b", None, "'call_id' is repeated"),
+            ("POST", "/v1/pilots/p/tasks", empty_array, r"tasks\[0\].array=\[\] has no index"),
             ("POST", "/v1/pilots/p/tasks/summary", {"id_ranges": [(1, 2**63 + 5)]}, "task_id=3 does not"),
         ]:
             with pytest.raises(InvalidInputError, match=message):

@@ -22,6 +22,7 @@ def test_misreadable_values_are_refused(client, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     for fields, expected_text in [
         ({"array": []}, "tasks[1].array=[] has no index"),
+        ({"array": ()}, "tasks[1].array=() has no index"),
         ({"command": ("echo", b"quartz")}, "tasks[1].command[1]=b'quartz' must be a string"),
         ({"environment": {"SAMPLE": b"quartz"}}, "tasks[1].environment['SAMPLE']"),
         ({"time_limit_s": math.nan}, "tasks[1].time_limit_s=nan"),
@@ -33,12 +34,6 @@ def test_misreadable_values_are_refused(client, tmp_path, monkeypatch):
     assert not client.list_tasks("tomo")
     client.submit_tasks("tomo", [TaskSpec(command=("true",), time_limit_s=math.inf)])
     assert client.get_task("tomo", 1).spec.time_limit_s is None
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="() is the default of TaskSpec.array")
-def test_empty_tuple_of_ranges_is_refused(client):
-    with pytest.raises(InvalidInputError):
-        client.submit_tasks("tomo", [TaskSpec(command=("true",), array=())])
 
 
 @pytest.mark.parametrize("option", ["--file", "--each-line", "--each-row", "--array"])

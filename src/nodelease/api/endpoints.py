@@ -93,8 +93,9 @@ class Endpoint(web.AbstractRouteDef):
         """An ignored parameter would widen the call, as from one task to all of them."""
         names = [parameter.name for parameter in self.parameters if parameter.name not in self.path_names]
         for name in request.query:
-            if name in names and len(request.query.getall(name)) > 1:
-                raise InvalidInputError(f"the query parameter {name!r} is repeated")
+            # The SDK adds `relay_to` again after a redirect. It selects a route, and never changes the call.
+            if name != "relay_to" and len(request.query.getall(name)) > 1:
+                raise InvalidInputError(f"the query parameter {name[:64]!r} is repeated")
             if name not in names and name not in COMMON_QUERY_NAMES:
                 fields = [field.encode_name for field in msgspec.structs.fields(self.types.get("body", Spec))]
                 raise InvalidInputError(

@@ -10,10 +10,17 @@ from nodelease.cli.common import create_console, is_json_output, print_result
 from nodelease.protocol.resources import UrgentRequest
 
 FOLLOW_INTERVAL_S = 0.5
+_DAY_S = 86_400
 
 
 def format_time(unix_time: float | None) -> str | None:
-    return None if unix_time is None else time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(unix_time))
+    """Return the local time in a form that the options accept. One that occurs twice has its UTC offset."""
+    if unix_time is None:
+        return None
+    local = time.localtime(unix_time)
+    shifts_s = {local.tm_gmtoff - time.localtime(unix_time + days * _DAY_S).tm_gmtoff for days in (-1, 1)}
+    is_repeated = any(time.localtime(unix_time + shift_s)[:6] == local[:6] for shift_s in shifts_s - {0})
+    return time.strftime("%Y-%m-%d %H:%M:%S%z" if is_repeated else "%Y-%m-%d %H:%M:%S", local)
 
 
 def format_duration(duration_s: float | None) -> str | None:

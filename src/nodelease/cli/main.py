@@ -10,6 +10,7 @@ from functools import partial
 from typing import Any, NoReturn
 
 import typer
+from typer.core import TyperOption
 
 from nodelease.cli.common import COMMAND_LINE, JSON_OUTPUT, is_json_output, print_result
 from nodelease.cli.errors import format_error
@@ -126,6 +127,7 @@ def _dispatch_command(arguments: list[str]) -> int:
     commands = (command, *getattr(command, "commands", {}).values())
     for subcommand in commands:
         subcommand.epilog = subcommand.epilog or _JSON_HELP
+        subcommand.parse_args = partial(_parse_arguments, subcommand.parse_args)  # type: ignore[method-assign]
     if has_verbs and not arguments and not is_json_output():
         command.main(["--help"], name, standalone_mode=False)
         return InvalidInputError.exit_code
@@ -137,6 +139,20 @@ def _dispatch_command(arguments: list[str]) -> int:
             error, [flag for each in commands for option in each.params for flag in option.opts]
         )
     return exit_code if isinstance(exit_code, int) else 0
+
+
+def _parse_arguments(parse: Callable[[Any, list[str]], list[str]], context: Any, arguments: list[str]) -> Any:
+    """Refuse different values of an option that is not repeatable. Typer would keep only the last."""
+    options = [each for each in context.command.params if isinstance(each, TyperOption) and not each.multiple]
+    for option in options:
+        option.multiple = True
+    values_by_name = context.command.make_parser(context).parse_args(list(arguments))[0]
+    for option in options:
+        option.multiple = False
+        if len(values := list(dict.fromkeys(values_by_name.get(option.name, ())))) > 1:
+            flags = "/".join([max(option.opts, key=len), *option.secondary_opts])
+            raise InvalidInputError(f"{flags} has more than one value: {values}; it is not repeatable")
+    return parse(context, arguments)
 
 
 def _report_interruption(invoke: Callable[[Any], Any], context: Any) -> Any:

@@ -38,23 +38,17 @@ WaitOption = Annotated[bool, typer.Option("--wait", help="Then wait for these ta
 def submit_tasks(
     pilot: PilotOption,
     command: Annotated[list[str] | None, create_command_argument("A program and its arguments.")] = None,
-    files: Annotated[
-        list[str] | None,
-        typer.Option("--file", metavar="FILE", help="JSON Lines, one task a line. - is stdin."),
+    file: Annotated[
+        str | None, typer.Option("--file", metavar="FILE", help="JSON Lines, one task a line. - is stdin.")
     ] = None,
-    line_files: Annotated[
-        list[str] | None,
-        typer.Option("--each-line", metavar="FILE", help="One task for each line, which replaces {}."),
+    each_line: Annotated[
+        str | None, typer.Option(metavar="FILE", help="One task for each line, which replaces {}.")
     ] = None,
-    row_files: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--each-row", metavar="FILE", help="One task for each CSV row, which replaces {COLUMN}."
-        ),
+    each_row: Annotated[
+        str | None, typer.Option(metavar="FILE", help="One task for each CSV row, which replaces {COLUMN}.")
     ] = None,
-    arrays: Annotated[
-        list[str] | None,
-        typer.Option("--array", metavar="RANGES", help="One task for each index: 1-1000, 0-99:2 or 1,5,7-9."),
+    array: Annotated[
+        str | None, typer.Option(metavar="RANGES", help="One task for each index: 1-1000, 0-99:2 or 1,5,7-9.")
     ] = None,
     key: Annotated[str | None, typer.Option(help="Submitting again with this key adds no tasks.")] = None,
     name: Annotated[str | None, typer.Option(help="For listings. It may have placeholders.")] = None,
@@ -79,9 +73,6 @@ def submit_tasks(
     config: ConfigOption = None,
 ) -> None:
     """Submit a command, an array or a file. All tasks are accepted durably, or none is."""
-    file, array = _get_single_value("--file", files), _get_single_value("--array", arrays)
-    each_line = _get_single_value("--each-line", line_files)
-    each_row = _get_single_value("--each-row", row_files)
     if bool(command) == (file is not None):
         raise InvalidInputError(
             f"expected either --file or a command after --; got {'both' if command else 'neither'}"
@@ -145,13 +136,6 @@ def submit_tasks(
             raise UnavailableError(
                 f"{error}; the tasks are accepted, so repeat only with $key", key=key
             ) from None
-
-
-def _get_single_value(option: str, values: list[str] | None) -> str | None:
-    """Typer would keep the last value, and so drop the tasks of the others."""
-    if values and len(values) > 1:
-        raise InvalidInputError(f"{option} has more than one value: {values}; combine them, or submit each")
-    return values[0] if values else None
 
 
 def _record_line_numbers(

@@ -376,8 +376,8 @@ def _encode_specs(specs: Iterable[TaskSpec]) -> tuple[list[msgspec.Raw], bool]:
 
 
 def _validate_spec(spec: TaskSpec, index: int) -> None:
-    """The pilot cannot refuse these: in JSON, bytes are a Base64 string, NaN is null and [] is no array."""
-    if not spec.array and spec.array != ():
+    """A pilot cannot refuse bytes, which are a Base64 string in JSON, or NaN, which is null."""
+    if spec.array is not None and not spec.array:  # A pilot of release 0.5.0 would run one task.
         raise InvalidInputError(
             f"tasks[{index}].array={spec.array!r} has no index; omit the entry, or the field for one task"
         )

@@ -20,7 +20,8 @@ class TaskSpec(Spec, frozen=True, kw_only=True):
     """One task, or one task for each index of `array`."""
 
     command: tuple[str, ...]
-    array: tuple[tuple[Count, Count, Count], ...] = ()  # Ranges of (first, last, step), inclusive.
+    # At least one range of (first, last, step), inclusive.
+    array: tuple[tuple[Count, Count, Count], ...] | None = None
     key: str | None = None  # Idempotency key of this entry.
     working_directory: str | None = None  # Default: the submission's.
     environment: dict[str, str] = {}  # Added to the submission's.

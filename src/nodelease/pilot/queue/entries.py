@@ -76,7 +76,7 @@ class Entry(Struct, frozen=True, eq=False, gc=False):
 
     def get_array_index(self, task_id: int) -> int | None:
         offset = task_id - self.ids.start
-        for first, last, step in self.spec.array:
+        for first, last, step in self.spec.array or ():
             if first + offset * step <= last:
                 return first + offset * step
             offset -= (last - first) // step + 1
@@ -169,7 +169,7 @@ def compute_shape(spec: TaskSpec) -> Shape:
 
 
 def list_index_ranges(spec: TaskSpec) -> list[range]:
-    return [range(first, last + 1, step) for first, last, step in spec.array]
+    return [range(first, last + 1, step) for first, last, step in spec.array or ()]
 
 
 def count_tasks(spec: TaskSpec) -> int:

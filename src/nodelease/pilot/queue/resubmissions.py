@@ -260,7 +260,7 @@ def _format_key(task_id: int, code: int) -> str:
 
 def _copy_spec(entry: Entry, key: str, id_runs: list[range], after: list[int | str]) -> TaskSpec:
     """Return an entry with the tasks `id_runs` of `entry`."""
-    if len(id_runs) * max(len(entry.spec.array), len(entry.spec.original_ids)) > MAX_RANGE_PAIR_COUNT:
+    if len(id_runs) * max(len(entry.spec.array or ()), len(entry.spec.original_ids)) > MAX_RANGE_PAIR_COUNT:
         raise RefusedError(
             f"the copy of the array of task {entry.ids.start} is too fragmented; submit it again"
         )
@@ -274,7 +274,7 @@ def _copy_spec(entry: Entry, key: str, id_runs: list[range], after: list[int | s
     return msgspec.structs.replace(
         entry.spec,
         key=key,
-        array=tuple((indexes[0], indexes[-1], indexes.step) for indexes in index_ranges),
+        array=tuple((indexes[0], indexes[-1], indexes.step) for indexes in index_ranges) or None,
         after=tuple(after),
         original_ids=original_ids,
         working_directory=command.working_directory,

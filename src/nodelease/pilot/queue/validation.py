@@ -212,7 +212,7 @@ def _validate_spec(prefix: str, spec: TaskSpec, shared_length: int, max_dependen
         raise InvalidInputError(f"{prefix}after contains a number that is too large for a task's id")
     if (count := len(spec.original_ids)) > MAX_ARRAY_RANGES:
         raise RefusedError(f"{prefix}original_ids has {count} ranges, above {MAX_ARRAY_RANGES=}")
-    if spec.array:
+    if spec.array is not None:
         _validate_array(f"{prefix}array", spec)
 
 
@@ -222,6 +222,8 @@ def _require_few_variables(prefix: str, environment: dict[str, str]) -> None:
 
 
 def _validate_array(parameter: str, spec: TaskSpec) -> None:
+    if not spec.array:
+        raise InvalidInputError(f"{parameter}=[] has no index; omit the entry, or the field for one task")
     if len(spec.array) > MAX_ARRAY_RANGES:
         raise RefusedError(f"{parameter} has {len(spec.array)} ranges, above {MAX_ARRAY_RANGES=}")
     for first, last, step in spec.array:
