@@ -25,7 +25,7 @@ def test_call_with_an_unread_parameter_changes_nothing(start_cluster):
             ("GET", "/v1/pilots/p/tasks?status=failed", None, "'status' is unknown.*state"),
             ("GET", "/v1/pilots/p/tasks?state=failed&state=queued", None, "'state' is repeated"),
             ("GET", "/v1/pilots/p/tasks?wait=0&wait=1", None, "'wait' is repeated"),
-            ("POST", "/v1/pilots/p/stop?call_id=a&call_id=b", None, "'call_id' is repeated"),
+            ("POST", "/v1/pilots/p/tasks/cancel?call_id=a&call_id=b", None, "'call_id' is repeated"),
             ("POST", "/v1/pilots/p/tasks", empty_array, r"tasks\[0\].array=\[\] has no index"),
             ("POST", "/v1/pilots/p/tasks/summary", {"id_ranges": [(1, 2**63 + 5)]}, "task_id=3 does not"),
         ]:
