@@ -33,8 +33,8 @@ from nodelease.cli.display import (
     format_time,
     show_progress,
 )
+from nodelease.cli.runs import SignalTargetOption
 from nodelease.protocol.errors import InvalidInputError
-from nodelease.protocol.message import SignalTarget
 from nodelease.protocol.resources import Pilot
 
 app = typer.Typer()
@@ -63,10 +63,7 @@ def start_pilot(
     notice: Annotated[
         str | None, create_duration_option("From that signal until SIGKILL. Default: 2s.")
     ] = None,
-    signal_target: Annotated[
-        SignalTarget,
-        typer.Option(case_sensitive=False, help="Signal every process of a task, or only its main process."),
-    ] = "all",
+    signal_target: SignalTargetOption = "auto",
     worker_command: Annotated[
         str | None,
         typer.Option(metavar="COMMAND", help="Keep this running on each node. Quote it; no shell runs it."),

@@ -38,6 +38,7 @@ from nodelease.cli.run_output import ChunkReader, OutputReader
 from nodelease.client.client import Client
 from nodelease.client.runs import RunOptions, has_ended
 from nodelease.protocol.errors import InvalidInputError, RefusedError
+from nodelease.protocol.message import SignalTarget
 from nodelease.protocol.resources import Job, Run
 
 IdArgument = Annotated[str, typer.Argument(metavar="ID")]
@@ -80,6 +81,13 @@ SignalOption = Annotated[
 NoticeOption = Annotated[
     str | None, create_duration_option("Send --signal this long before the end of the walltime.")
 ]
+SignalTargetOption = Annotated[
+    SignalTarget,
+    typer.Option(
+        case_sensitive=False,
+        help="Who gets --signal. auto: every process but a handler's helpers, or a worker's main process.",
+    ),
+]
 QuietOption = Annotated[bool, typer.Option("--quiet", help="With --wait: do not print the command's output.")]
 
 
@@ -96,6 +104,7 @@ def _parse_run_options(
     restarts: RestartsOption = 0,
     signal_name: SignalOption = None,
     notice: NoticeOption = None,
+    signal_target: SignalTargetOption = "auto",
 ) -> RunOptions:
     if signal_name is not None and notice is None:
         raise InvalidInputError(
@@ -113,6 +122,7 @@ def _parse_run_options(
         restarts=restarts,
         signal_number=None if signal_name is None else parse_signal_option(signal_name),
         notice_s=parse_duration_option("--notice", notice),
+        signal_target=signal_target,
     )
 
 
@@ -183,6 +193,7 @@ def describe_replay(run: Run) -> str:
 def print_run_state(run: Run) -> None:
     def print_text() -> None:
         is_repeated = run.state == "failed" and len(run.ranks) == 1 and not run.ranks[0].output_error
+        is_repeated = is_repeated and not run.ranks[0].reason
         details = "; ".join(filter(None, (run.reason, "" if is_repeated else _describe_ranks(run))))
         print(f"{run.id}: {run.state}" + (f" ({details})" if details else ""))
 
@@ -246,7 +257,7 @@ def _print_run_logs(
 
 def report_ended_run(run: Run, *, has_printed_output: bool = False) -> None:
     print_run_state(run)
-    if run.state == "failed" and run.ranks and not has_printed_output:
+    if run.state in ("failed", "interrupted") and run.ranks and not has_printed_output:
         noun = "job" if isinstance(run, Job) else "urgent"
         print_hint(f"`nodelease {noun} logs {run.id} --all` shows the output")
     if run.state != "succeeded":
@@ -261,5 +272,7 @@ def _describe_ranks(run: Run) -> str:
         outcome = f"exit code {rank.exit_code}" if rank.state == "exited" else rank.state
         if rank.output_error:
             outcome += f" with incomplete output ({rank.output_error})"
+        if rank.reason:
+            outcome += f" ({rank.reason})"
         nodes_by_outcome[outcome].append(rank.node)
     return ", ".join(f"{outcome} on {format_nodes(nodes)}" for outcome, nodes in nodes_by_outcome.items())

@@ -15,6 +15,7 @@ from nodelease.client.waiting import MIN_POLL_INTERVAL_S, wait_until
 from nodelease.protocol.clock import PeerClock, read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.identifiers import validate_name
+from nodelease.protocol.message import SignalTarget
 from nodelease.protocol.resources import (
     OPEN_RANK_STATES,
     ClockReading,
@@ -29,7 +30,7 @@ from nodelease.protocol.resources import (
     UrgentSpec,
 )
 
-ENDED_STATES = ("succeeded", "failed", "cancelled", "refused")
+ENDED_STATES = ("succeeded", "failed", "interrupted", "cancelled", "refused")
 URGENT_LONG_POLL_S = 0.5
 LOG_RESPONSE_TIMEOUT_S = 6.0  # The leader reports a hung `output_directory` after 5 s.
 CLOCK_RESPONSE_TIMEOUT_S = 0.4  # Short, because a frozen replica uses the request's deadline.
@@ -60,6 +61,7 @@ class RunOptions(TypedDict, total=False):
     restarts: int | None
     signal_number: int | None
     notice_s: DurationLike | None
+    signal_target: SignalTarget | None
 
 
 class RunMethods:

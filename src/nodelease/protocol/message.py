@@ -10,8 +10,8 @@ from nodelease.protocol.limits import FiniteFloat
 # Peers with different versions refuse each other. Appending a field with a default keeps the version.
 PROTOCOL_VERSION = 1
 
-# Who gets the signal of a notice: every process of an attempt, or only its main process.
-SignalTarget = Literal["all", "main"]
+# Which processes of an attempt get the signal of a notice; see agent/containment/recipients.py.
+SignalTarget = Literal["auto", "main", "all", "handlers"]
 
 
 class Message(Struct, array_like=True, tag=True):

@@ -131,8 +131,13 @@ class NodeReport(Message):
     is_stopping: bool = False  # The agent is shutting down, and ignores every Grant.
     pending_exit: PendingExit | None = None  # The command has exited, and `exit_code` waits for a slow log.
     revoked_logs: tuple[RevokedLog, ...] = ()  # The recent ones. They stay in the reports of later Grants.
+    # The walltime's warning has reached other processes of the Grant's command than its main ones.
+    is_interrupted: bool = False
+    kill_reason: str = ""  # That of the command's `Outcome`.
 
     def __post_init__(self) -> None:
+        if self.kill_reason:
+            self.kill_reason = truncate_text(self.kill_reason)
         if self.detail or self.output_error or self.failure or self.health_error:
             self.failure, self.health_error = truncate_text(self.failure), truncate_text(self.health_error)
             self.detail, self.output_error = truncate_text(self.detail), truncate_text(self.output_error)
@@ -179,7 +184,12 @@ class Grant(Message):
     rank_command: RankCommand | None = None
     notice_s: float = 0.0  # From `signal_number` until the SIGKILL for `end_by_s`. With 0 it is not sent.
     signal_number: int = 15
-    signal_target: SignalTarget = "all"  # Also of the signal of a Revoke.
+    signal_target: Literal["all", "main"] = "all"  # Agents up to 0.5.0 read only this. Its "all" is "auto".
+    exact_signal_target: SignalTarget | None = None  # A scheduler up to 0.5.0 sends none.
+
+    def get_signal_target(self) -> SignalTarget:
+        """It also applies to the signal of a Revoke."""
+        return self.exact_signal_target or ("main" if self.signal_target == "main" else "auto")
 
 
 class Revoke(Message):

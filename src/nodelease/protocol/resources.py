@@ -24,7 +24,9 @@ LabelKey = Annotated[str, Meta(min_length=1, max_length=64)]
 
 Role = Literal["viewer", "user", "urgent", "admin"]
 NodeState = Literal["free", "offered", "owned", "draining", "reserved", "quarantined", "drained"]
-RunState = Literal["queued", "starting", "running", "succeeded", "failed", "cancelled", "refused"]
+RunState = Literal[
+    "queued", "starting", "running", "succeeded", "failed", "interrupted", "cancelled", "refused"
+]
 PilotState = Literal["queued", "starting", "running", "stopping", "ended"]
 RankState = Literal["starting", "running", "exited", "killed", "timed_out", "lost", "not_started"]
 OPEN_RANK_STATES = ("starting", "running")  # Also of a rank that is being killed, until that is proven.
@@ -56,7 +58,7 @@ class PilotSpec(Spec, frozen=True, kw_only=True):
     # Sent `notice_s` before SIGKILL.
     signal_number: Annotated[int, Meta(ge=1, le=64)] = DEFAULT_SIGNAL_NUMBER
     notice_s: Duration = DEFAULT_NOTICE_S  # Shortened to the grace of the reclaim.
-    signal_target: SignalTarget = "all"
+    signal_target: SignalTarget = "auto"
 
     @property
     def node_limit(self) -> int:
@@ -97,6 +99,7 @@ class RunSpec(Spec, frozen=True, kw_only=True):
     # Sent `notice_s` before the end of the walltime. With 0 it is not sent.
     signal_number: Annotated[int, Meta(ge=1, le=64)] = DEFAULT_SIGNAL_NUMBER
     notice_s: Duration = 0.0
+    signal_target: SignalTarget = "auto"
 
 
 class UrgentSpec(RunSpec, frozen=True, kw_only=True):
@@ -166,6 +169,7 @@ class Rank(Struct):
     exit_code: int | None
     output_error: str | None = None  # Why a part of its output is missing.
     step_count: int = 0  # Of the steps that ran on the node at its agent's latest heartbeat.
+    reason: str | None = None  # Names the processes that were killed.
 
 
 class Run(Struct, kw_only=True):
@@ -187,6 +191,13 @@ class Run(Struct, kw_only=True):
     is_once: bool = False
     restart_count: int = 0
     is_replay: bool = False  # In the answer to a submission: an earlier call with this id has caused it.
+    # It has exited with 0 after a warning that reached other processes than its main ones. In JSON, `state`
+    # is then "failed", because clients up to 0.5.0 reject an unknown state.
+    is_interrupted: bool = False
+
+    def __post_init__(self) -> None:
+        if self.is_interrupted:
+            self.state = "interrupted"
 
 
 class UrgentRequest(Run, kw_only=True):

@@ -372,7 +372,9 @@ def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
         grant.queue_id, grant.incarnation = owner.record.queue_id, owner.record.incarnation_number
         grant.credential = derive_credential(owner, node)
         grant.notice_s = spec.get_end_notice_s()
-        grant.signal_number, grant.signal_target = spec.signal_number, spec.signal_target
+        grant.signal_number = spec.signal_number
     else:
         add_run_terms(ledger, owner, node, grant)
+    grant.exact_signal_target = owner.record.spec.signal_target
+    grant.signal_target = "main" if grant.exact_signal_target == "main" else "all"
     return grant

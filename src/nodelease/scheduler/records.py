@@ -30,9 +30,12 @@ CHECKPOINT_KEY = "history/checkpoint"  # Outside the ledger's prefix, which rele
 CALL_PREFIX = "calls/"  # Outside the loaded prefixes, which release 0.4.0 must decode.
 FORMAT_VERSION = 1
 # An event of these kinds names nodes whose ownership has ended.
-OWNERSHIP_END_KINDS = frozenset(
-    ("revoked", "released", "lost", "stopped", "succeeded", "failed", "cancelled", "backup_ended")
-)
+OWNERSHIP_END_KINDS = frozenset(("revoked", "released", "lost", "stopped", "backup_ended")) | {
+    "succeeded",
+    "failed",
+    "interrupted",
+    "cancelled",
+}
 
 
 class StoredRecord(Struct, tag=True, omit_defaults=True, eq=False):
@@ -197,6 +200,14 @@ class RunRecord(StoredRecord):
     start_generation_bases: dict[int, int] = {}  # By restart, of the starts that followed a restore.
     epoch: int = 0  # Of its latest start. Up to 0.4.0 it is 0.
     lost_epochs: dict[str, int] = {}  # By node, of the fences that let a lost rank run until the walltime.
+    is_interrupted: bool = False  # As in `NodeReport`, on any node since the latest start.
+    kill_reasons: dict[str, set[int]] = {}  # The ranks that have reported each.
+
+    @property
+    def reported_state(self) -> RunState:
+        """An interrupted run is stored as "failed", which a scheduler of 0.5.0 can decode."""
+        is_exit_clean = self.state == "failed" and self.first_failure is None
+        return "interrupted" if is_exit_clean and self.is_interrupted else self.state
 
     @property
     def kind(self) -> OwnerKind:
@@ -221,6 +232,7 @@ class RunSummary(Struct, frozen=True, array_like=True, gc=False):
     user: str
     state: RunState
     content_digest: bytes
+    is_interrupted: bool = False
 
 
 class RunSummaryRecord(StoredRecord):

@@ -167,12 +167,18 @@ class LedgerView:
         )
 
     def build_run(self, run: Run, *, with_ranks: bool = True) -> resources.UrgentRequest | resources.Job:
+        resource = self._create_run_resource(run, with_ranks=with_ranks)
+        # The constructor would also change `state`, which only the client's decoder must do.
+        resource.is_interrupted = run.record.reported_state == "interrupted"
+        return resource
+
+    def _create_run_resource(self, run: Run, *, with_ranks: bool) -> resources.UrgentRequest | resources.Job:
         record, spec = run.record, run.record.spec
         output_errors = map(record.output_errors.get, itertools.count())
         step_counts = (_count_steps(run.nodes.get(name)) for name in record.nodes)
-        ranks = zip(
-            itertools.count(), record.nodes, record.rank_states, record.exit_codes, output_errors, step_counts
-        )
+        kill_reasons = {index: text for text, indices in record.kill_reasons.items() for index in indices}
+        details = (output_errors, step_counts, map(kill_reasons.get, itertools.count()))
+        ranks = zip(itertools.count(), record.nodes, record.rank_states, record.exit_codes, *details)
         common = resources.Run(
             id=spec.id,
             user=record.user,
@@ -292,8 +298,8 @@ class LedgerView:
             loaned_node_count=sum(len(pilot.loaned_nodes) for pilot in ledger.running_pilots.values()),
             service_host_count=len(list_live_hosts(ledger)),
             pilot_counts=dict(Counter(pilot.record.state for pilot in ledger.pilots.values())),
-            urgent_counts=dict(Counter(record.state for record in records if record.urgent)),
-            job_counts=dict(Counter(record.state for record in records if not record.urgent)),
+            urgent_counts=dict(Counter(record.reported_state for record in records if record.urgent)),
+            job_counts=dict(Counter(record.reported_state for record in records if not record.urgent)),
             task_counts=dict(task_counts),
             warnings=list(self._iterate_warnings()),
             version=VERSION,

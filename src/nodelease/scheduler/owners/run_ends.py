@@ -11,6 +11,10 @@ from nodelease.scheduler.planning.results import Scope
 from nodelease.scheduler.records import RankFailure, RunRecord
 
 CANCEL_NOTICE_S = 2.0  # From SIGTERM to SIGKILL when a running command is released or cancelled.
+INTERRUPTION_REASON = (
+    "the warning of its walltime reached other processes than the main one, so exit code 0 is no proof of "
+    "complete results"
+)
 
 
 def stop_ranks(ledger: Ledger, run: Run, notice_s: float) -> list[Node]:
@@ -50,7 +54,7 @@ def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> No
     ledger.timers.cancel(f"return/{run.owner}")
     ledger.waiting.pop(run.owner, None)
     del ledger.open_runs[run.owner]
-    ledger.record_event(state, run.owner, nodes, detail=reason or "")
+    ledger.record_event(record.reported_state, run.owner, nodes, detail=reason or "")
     if not run.stopping_ranks:
         finish_run(ledger, run)
 
@@ -66,6 +70,8 @@ def finish_run(ledger: Ledger, run: Run) -> None:
         _restart_run(ledger, run)
     elif reason := _describe_failures(run.record):
         end_run(ledger, run, "failed", reason)
+    elif run.record.is_interrupted:
+        end_run(ledger, run, "failed", INTERRUPTION_REASON)
     else:
         end_run(ledger, run, "succeeded", None)
 
@@ -82,6 +88,7 @@ def _restart_run(ledger: Ledger, run: Run) -> None:
     record.reason = failure.description if failure else None
     record.restart_count, record.restart_time_s = record.restart_count + 1, ledger.now_s
     record.rank_states, record.exit_codes, record.output_errors = [], [], {}
+    record.is_interrupted, record.kill_reasons = False, {}
     record.first_failure, record.is_world, record.end_time_s = None, False, None
     if record.urgent:
         record.state, record.urgent.clock_id = "starting", ledger.clock_id

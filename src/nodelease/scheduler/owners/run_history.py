@@ -90,8 +90,9 @@ def _get_content_digest(record: RunRecord) -> bytes:
 
 
 def _describe_summary(ledger: Ledger, summary: RunSummary) -> str:
+    state = "interrupted" if summary.is_interrupted else summary.state
     return (
-        f"{summary.owner} of user {summary.user!r} has ended with state={summary.state!r}; its details are "
+        f"{summary.owner} of user {summary.user!r} has ended with {state=}; its details are "
         f"deleted, because history_record_count={ledger.policy.history_record_count} later ones have ended"
     )
 
@@ -139,7 +140,8 @@ def _add_summary(ledger: Ledger, record: RunRecord) -> None:
     if not records or len(records[-1].summaries) >= SUMMARIES_PER_RECORD:
         records.append(RunSummaryRecord(ledger.issue_sequence(), []))
     owner = format_owner(record.kind, record.spec.id)
-    summary = RunSummary(owner, record.user, record.state, _get_content_digest(record))
+    is_interrupted = record.reported_state == "interrupted"
+    summary = RunSummary(owner, record.user, record.state, _get_content_digest(record), is_interrupted)
     records[-1].summaries.append(summary)
     ledger.run_summaries[owner, record.user] = summary
     ledger.save(records[-1])

@@ -23,7 +23,7 @@ from nodelease.scheduler.records import RunRecord, TransferRecord, UrgentRecord
 
 MAX_COMMAND_BYTES = 2**20  # The record must fit in a commit, and each rank's grant carries the command.
 MIN_TRANSFER_WINDOW_S = 10.0  # In less, tasks would be killed for a job that cannot start in time.
-SUPERVISION_FIELDS = ("ranks_per_node", "is_once", "kill_on_failure", "restarts", "notice_s")
+SUPERVISION_FIELDS = ("ranks_per_node", "is_once", "kill_on_failure", "restarts", "notice_s", "signal_target")
 
 
 def validate_command(command: Command) -> None:

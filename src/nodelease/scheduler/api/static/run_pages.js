@@ -31,6 +31,8 @@ const RUN_MAX_AGE_MS = 2000;
 const RETURNS_MAX_AGE_MS = 5000;
 const MAX_CELL_LENGTH = 160;
 
+const createRunState = (run) => createState(run.is_interrupted ? "interrupted" : run.state);
+
 export const isRunOpen = (run) => ["queued", "starting", "running"].includes(run.state);
 
 /** Returns what the pilots have measured, never the estimate. */
@@ -51,7 +53,7 @@ function createSummary(run) {
 export function createRequestTable(requests, rowCount) {
   const columns = {
     "Id": (request) => createLink(request.id, createPath("urgent", `${request.id}@${request.user}`)),
-    "State": (request) => createState(request.state),
+    "State": createRunState,
     "Nodes": (request) => `${request.secured_node_count} of ${request.requested_node_count}`,
     "User": (request) => request.user,
     "Submitted": (request) => formatTime(request.submit_time),
@@ -65,7 +67,7 @@ export function createRequestTable(requests, rowCount) {
 export function createJobTable(jobs, rowCount) {
   const columns = {
     "Id": (job) => createLink(job.id, createPath("jobs", `${job.id}@${job.user}`)),
-    "State": (job) => createState(job.state),
+    "State": createRunState,
     "Nodes": (job) => job.requested_node_count,
     "User": (job) => job.user,
     "Start": (job) => formatTime(job.start_time) ?? formatDueTime(job.planned_start_time),
@@ -111,7 +113,7 @@ export function renderRunPage({ segments: [kind, id], query }) {
 
 function createRunFields(run, isUrgent) {
   return createFields({
-    "State": createState(run.state),
+    "State": createRunState(run),
     "Reason": run.reason,
     "User": run.user,
     "Command": formatCommand(run.argv),
@@ -208,6 +210,7 @@ function createRankTable(path, run) {
       "State": (rank) => createState(rank.state),
       "Running steps": (rank) => rank.step_count,
       "Exit code": (rank) => rank.exit_code,
+      "Reason": (rank) => createProse(rank.reason),
       "Output error": (rank) => createProse(rank.output_error),
     },
     10,
