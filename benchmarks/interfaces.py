@@ -1,6 +1,6 @@
 """Times each interface from its first call until it has every result, on a new cluster for each run.
 
-Run it in the environment of `make test-peers`. A run that reaches --time-limit is stopped, and reports how
+A run that reaches --time-limit is stopped, and reports how
 many tasks it had finished. The gate: every answer is right, and each task has one attempt and one success.
 """
 

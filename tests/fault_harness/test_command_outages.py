@@ -57,6 +57,7 @@ def run_command(cluster, record, kind, duration_s):
 @pytest.mark.parametrize(
     ("kind", "outage_kind", "outage_s"), [*(("urgent", *outage) for outage in OUTAGES), ("job", *OUTAGES[2])]
 )
+@pytest.mark.cores(4)
 def test_delayed_grant_gets_its_whole_walltime(
     start_routed_cluster, patch_daemons, record, tmp_path, kind, outage_kind, outage_s
 ):
@@ -82,6 +83,7 @@ def test_delayed_grant_gets_its_whole_walltime(
 
 
 @pytest.mark.parametrize(("outage_kind", "outage_s"), OUTAGES[:3])
+@pytest.mark.cores(4)
 def test_exit_during_an_outage_is_reported(start_routed_cluster, record, outage_kind, outage_s):
     cluster = start_routed_cluster(2, 1, replicas=1)
     outage = prepare_outage(cluster, outage_kind)

@@ -200,6 +200,7 @@ def file_systems(tmp_path):
 
 @pytest.mark.skipif(not IS_AVAILABLE, reason=SKIP_REASON)
 @pytest.mark.timeout(1800)
+@pytest.mark.cores(8)
 def test_reservation_and_priorities_hold_under_each_fault(file_systems, start_routed_cluster):
     print(f"FAULT_SEED={SEED}")
     output_file_system, slow_file_system = file_systems

@@ -17,6 +17,7 @@ ENVIRONMENT = {f"PADDING{index}": "x" * 100_000 for index in range(9)}
 
 
 @pytest.mark.parametrize("target", ["scheduler_leader", "store_leader"])
+@pytest.mark.cores(4)
 def test_large_jobs_that_start_together_run_once_across_a_failover(start_cluster, tmp_path, target):
     print(f"FAULT_SEED={SEED}")
     generator, cluster = random.Random(SEED), start_cluster(JOB_COUNT, 1)

@@ -33,6 +33,7 @@ def run_requests(workload, node_count, request_count):
     return latencies_s
 
 
+@pytest.mark.cores(8)
 def test_floods_do_not_stop_urgent_requests(start_cluster, start_workload):
     cluster = start_cluster(NODE_COUNT, 2)
     workload = start_workload(cluster, task_duration_s=10.0)
@@ -46,6 +47,7 @@ def test_floods_do_not_stop_urgent_requests(start_cluster, start_workload):
 
 
 @pytest.mark.parametrize("filler", ["tasks", "jobs"])
+@pytest.mark.cores(8)
 def test_full_store_quota_refuses_submissions_only(start_cluster, start_workload, filler):
     cluster = start_cluster(4, 2)
     cluster.stop()
@@ -84,6 +86,7 @@ def test_full_store_quota_refuses_submissions_only(start_cluster, start_workload
 @pytest.mark.parametrize(
     "directory_name", ["data/node0001", "data/service1", "data/store1", "output", "logs"]
 )
+@pytest.mark.cores(8)
 def test_full_disk_loses_nothing_and_stops_no_handoff(
     mount_tmpfs, start_cluster, start_workload, directory_name
 ):

@@ -27,6 +27,16 @@ from tests.fault_harness.promises.recording import ThreadGroup, read_final_state
 
 # The seed fixes the workloads' draws and the order of the faults, but not the timing of the processes.
 SEED = int(os.environ.get("FAULT_SEED") or random.randrange(2**32))
+CI_SEED, CI_FAULT_COUNT = 7, 12
+UNTIMED_CHECKS = [
+    f"check_{name}"
+    for name in (
+        *("one_owner", "hooks", "one_attempt", "task_accounting", "one_result", "true_result"),
+        *("attempt_counts", "dependencies", "result_directories", "workers", "function_values"),
+        *("final_answers", "killed_ranks", "world_sizes", "step_users", "step_epochs"),
+        *("call_order", "direct_answers", "client_answers"),
+    )
+]
 OUTPUT_DISK_MB = 128
 CONTENDED_FAULT_COUNT, FAULT_FREE_DURATION_S = 2, 30.0
 # Each scheduler starts under a new kernel boot id, as on a machine of its own.
@@ -75,28 +85,54 @@ def check_record(cluster, record, task_users, load, corrupted_checks):
     assert corruptions.list_undetected(record_path, corrupted_checks) == []
 
 
-@pytest.mark.timeout(1800)
-def test_promises_hold_under_concurrent_faults(
-    mount_tmpfs, patch_daemons, start_routed_cluster, tmp_path, monkeypatch
-):
-    print(f"FAULT_SEED={SEED}")
-    record = create_record(tmp_path, has_hook=SEED % 2 == 1)
-    configure_site(monkeypatch, mount_tmpfs, record)
-    record.wall_clock_error_path.write_text("0")
-    patch_daemons(REBOOT_PATCH.format(path=str(record.wall_clock_error_path)))
-    cluster = start_routed_cluster(mixed_load.NODE_COUNT, 2, policy=mixed_load.POLICY)
-    config_path, seeds = cluster.client_config_path, random.Random(SEED)
-    task_users = mixed_load.start_pilots(config_path, record)
-    save_old_disks(cluster)
+@pytest.fixture
+def run_mixed_load(mount_tmpfs, patch_daemons, start_routed_cluster, tmp_path, monkeypatch):
+    """Return `run(seed, control_faults) -> (cluster, record, task_users)`."""
 
-    with ThreadGroup(record, seeds) as users, ThreadGroup(record, seeds) as injectors:
-        injectors.start_seeded(injection.inject_node_faults, cluster, record)
-        injectors.start_seeded(injection.interrupt_pilots, cluster, record, task_users)
-        injectors.start_seeded(injection.fill_output_disk, cluster, record)
-        kill_containment = partial(injection.kill_containment, cluster, record)
-        mixed_load.start_users(users, config_path, record, task_users, kill_containment)
-        injection.inject_control_faults(cluster, record, random.Random(SEED))
+    def run(seed, control_faults):
+        print(f"FAULT_SEED={seed}")
+        record = create_record(tmp_path, has_hook=seed % 2 == 1)
+        configure_site(monkeypatch, mount_tmpfs, record)
+        record.wall_clock_error_path.write_text("0")
+        patch_daemons(REBOOT_PATCH.format(path=str(record.wall_clock_error_path)))
+        cluster = start_routed_cluster(mixed_load.NODE_COUNT, 2, policy=mixed_load.POLICY)
+        config_path, seeds = cluster.client_config_path, random.Random(seed)
+        task_users = mixed_load.start_pilots(config_path, record)
+        save_old_disks(cluster)
+
+        with ThreadGroup(record, seeds) as users, ThreadGroup(record, seeds) as injectors:
+            injectors.start_seeded(injection.inject_node_faults, cluster, record)
+            injectors.start_seeded(injection.interrupt_pilots, cluster, record, task_users)
+            injectors.start_seeded(injection.fill_output_disk, cluster, record)
+            kill_containment = partial(injection.kill_containment, cluster, record)
+            mixed_load.start_users(users, config_path, record, task_users, kill_containment)
+            injection.inject_control_faults(cluster, record, random.Random(seed), control_faults)
+        return cluster, record, task_users
+
+    return run
+
+
+@pytest.mark.cores(12)
+@pytest.mark.timeout(1800)
+def test_promises_hold_under_concurrent_faults(run_mixed_load):
+    cluster, record, task_users = run_mixed_load(SEED, injection.CONTROL_FAULTS)
     check_record(cluster, record, task_users, mixed_load, mixed_load.CHECKS)
+
+
+@pytest.mark.slow
+@pytest.mark.cores(8)
+@pytest.mark.timeout(900)
+def test_promises_of_order_hold_under_concurrent_faults(run_mixed_load):
+    """The same load with a fixed seed and fewer faults, and the checks that compare no duration."""
+    control_faults = random.Random(CI_SEED).sample(sorted(set(injection.CONTROL_FAULTS)), CI_FAULT_COUNT)
+    cluster, record, task_users = run_mixed_load(CI_SEED, control_faults)
+    with Client(cluster.client_config_path) as client:
+        read_final_state(client, record, task_users)
+    record.load_executions()
+
+    print(coverage := mixed_load.count_coverage(record, cluster.state_directory / "archive"))
+    assert not checks.report_violations(record, {name: checks.CHECKS[name] for name in UNTIMED_CHECKS})
+    assert all(coverage[name] for name in ("tasks", "signalled_attempts", "granted", "function_calls"))
 
 
 @pytest.fixture
@@ -107,6 +143,7 @@ def public_directory():
         yield Path(name)
 
 
+@pytest.mark.cores(8)
 @pytest.mark.timeout(900)
 def test_contended_load_kills_no_task_for_nobody(public_directory, start_routed_cluster):
     """Only a kill long after a fault is judged, so the faults are far apart."""

@@ -73,6 +73,7 @@ def submit_jobs(workload, is_finished):
 
 
 @pytest.mark.timeout(3600)
+@pytest.mark.cores(8)
 def test_feasible_requests_are_granted_under_random_faults(start_routed_cluster, start_workload):
     print(f"FAULT_SEED={SEED}")
     generator = random.Random(SEED)
@@ -125,6 +126,7 @@ def test_feasible_requests_are_granted_under_random_faults(start_routed_cluster,
 
 
 @pytest.mark.parametrize("kind", ["isolate", "drop_inbound", "drop_outbound"])
+@pytest.mark.cores(8)
 def test_requests_are_answered_while_a_partition_leaves_no_quorum(start_routed_cluster, start_workload, kind):
     cluster = start_routed_cluster(4, 2)
     workload = start_workload(cluster, task_duration_s=2.0)
@@ -137,6 +139,7 @@ def test_requests_are_answered_while_a_partition_leaves_no_quorum(start_routed_c
     assert_gate_passes(workload)
 
 
+@pytest.mark.cores(8)
 def test_leader_that_is_cut_from_the_nodes_resigns(start_routed_cluster, start_workload):
     cluster = start_routed_cluster(6, 2)
     workload = start_workload(cluster, task_duration_s=2.0)

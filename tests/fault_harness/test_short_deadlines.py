@@ -82,6 +82,7 @@ def slow_file_system(tmp_path):
 
 @pytest.mark.skipif(not IS_AVAILABLE, reason=SKIP_REASON)
 @pytest.mark.timeout(3600)
+@pytest.mark.cores(8)
 def test_short_deadlines_are_met_under_overlapping_faults(slow_file_system, start_routed_cluster, tmp_path):
     print(f"FAULT_SEED={SEED}")
     cluster = start_routed_cluster(NODE_COUNT, 2, policy={"history_record_count": 100_000})

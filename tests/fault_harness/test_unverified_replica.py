@@ -3,6 +3,8 @@
 import signal
 import time
 
+import pytest
+
 from nodelease import Client
 from nodelease.verify.waiting import start_thread, wait_until
 from tests.cluster.support import inject_fault
@@ -12,6 +14,7 @@ STORE_OUTAGE_S = 5.0  # The leader loses its term, and the agents connect to the
 HEAD_START_S = 2.5  # Of the rebooted replica. It is below a store call's timeout.
 
 
+@pytest.mark.cores(4)
 def test_open_request_is_granted(start_cluster, patch_daemons, tmp_path):
     (error_path := tmp_path / "wall_clock_error_s").write_text("0")
     patch_daemons(REBOOT_PATCH.format(path=str(error_path)))

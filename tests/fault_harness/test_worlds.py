@@ -43,6 +43,7 @@ def send_requests(workload, program, is_finished):
 
 
 @pytest.mark.timeout(1800)
+@pytest.mark.cores(8)
 def test_worlds_are_whole_or_fail_under_each_fault(start_routed_cluster, start_workload, tmp_path):
     print(f"FAULT_SEED={SEED}")
     generator, is_finished = random.Random(SEED), threading.Event()

@@ -1,4 +1,4 @@
-"""The bridge's decisions on virtual time. `make test-slurm` runs them against a real Slurm."""
+"""The bridge's decisions on virtual time. test_real_slurm.py runs them against a real Slurm."""
 
 import copy
 import itertools

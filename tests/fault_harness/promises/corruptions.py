@@ -258,6 +258,7 @@ CORRUPTIONS = {
     "check_dependencies": [_cancel_success],
     "check_result_directories": [_unpublish_result],
     "check_urgent_answers": [_delay_answer, _refuse_in_clock_step],
+    "check_final_answers": [_forget_grants],
     "check_command_starts": [_forget_grants, _start_late_in_stopped_init],
     "check_rank_results": [_report_successes_as_timed_out, _drop_commands],
     "check_command_walltimes": [_shorten_executions, _prolong_executions],

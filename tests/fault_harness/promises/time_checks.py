@@ -9,12 +9,16 @@ from tests.fault_harness.promises.queries import FAILOVER_TOLERANCE_S, group_by,
 
 def check_urgent_answers(record):
     for call in record.urgent_calls:
-        answer, final = call.answer, call.final_answer
         if call.answered_time > call.sent_time + call.deadline_s:
             yield f"late answer: {call}"
-        elif call.is_feasible and answer.status != "granted":
+        elif call.is_feasible and call.answer.status != "granted":
             yield f"feasible, but not granted: {call}"
-        elif answer.status != "unavailable" and (
+
+
+def check_final_answers(record):
+    for call in record.urgent_calls:
+        answer, final = call.answer, call.final_answer
+        if answer.status != "unavailable" and (
             final is None or (final.status, final.nodes) != (answer.status, answer.nodes)
         ):
             yield f"the answer has changed: {call}"
