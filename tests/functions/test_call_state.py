@@ -3,15 +3,13 @@
 import dataclasses
 import enum
 import importlib
-import multiprocessing
 import os
+import random
 import subprocess
 import sys
-import threading
-import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy
 import pytest
 
 from nodelease import Client, Executor, InvalidInputError
@@ -47,24 +45,6 @@ def test_result_does_not_change_classes_of_caller(executor):
     assert executor.submit(create_instance).result(TIMEOUT_S).count == 7
 
 
-def test_daemon_thread_ends_with_its_call(executor):
-    def start_thread():
-        threading.Thread(target=time.sleep, args=(1000,), daemon=True).start()
-
-    executor.submit(start_thread).result(TIMEOUT_S)
-    assert executor.submit(threading.active_count).result(TIMEOUT_S) == 1
-
-
-def test_success_waits_for_non_daemon_threads(executor, tmp_path):
-    def start_writer():
-        pool = ThreadPoolExecutor(1)
-        pool.submit(time.sleep, 0.5)
-        pool.submit(Path.touch, tmp_path / "written")
-
-    executor.submit(start_writer).result(TIMEOUT_S)
-    assert (tmp_path / "written").exists()
-
-
 def test_only_variables_set_by_import_persist(executor, tmp_path):
     (tmp_path / "detector.py").write_text("import os\nos.environ['GAIN'] = '3'\n")
 
@@ -76,19 +56,9 @@ def test_only_variables_set_by_import_persist(executor, tmp_path):
     assert list(executor.map(read_variables, range(2), timeout=TIMEOUT_S)) == [("0", "3"), ("1", "3")]
 
 
-@pytest.mark.parametrize(
-    "sample",
-    [
-        "default",
-        pytest.param(
-            "quartz",
-            marks=pytest.mark.xfail(
-                strict=True, raises=subprocess.CalledProcessError, reason="the worker's import sets it again"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("sample", ["default", "quartz"])
 def test_import_does_not_override_later_state_of_caller(executor, tmp_path, sample):
+    """A variable is the exception: the worker's import sets it again, as in a spawned process pool."""
     (tmp_path / "beamline.py").write_text(
         "import os, sys\n"
         "os.environ.update(SAMPLE='default', HOSTNAME='imported')\n"
@@ -107,7 +77,8 @@ os.umask(0o022)
 sys.path.insert(0, "/overrides")
 with nodelease.Executor("functions") as executor:
     for _ in range(2):
-        assert (state := executor.submit(beamline.get_state).result()) == beamline.get_state(), state
+        state = executor.submit(beamline.get_state).result()
+        assert state == ("default", *beamline.get_state()[1:]), state
 """
     (tmp_path / "program.py").write_text(program)
     subprocess.run([sys.executable, tmp_path / "program.py"], check=True, timeout=TIMEOUT_S)
@@ -122,30 +93,36 @@ def test_call_has_environment_of_its_submit(executor, monkeypatch):
     assert [future.result(TIMEOUT_S) for future in futures] == list("aaba")
 
 
-def test_thread_that_does_not_finish_is_named():
-    program = """
-import threading
-from nodelease.functions.thread_shutdown import finish_threads
-timer = threading.Timer(1000, print)
-timer.name = "upload"
-timer.start()
-try:
-    finish_threads(0.2)
-finally:
-    timer.cancel()
-"""
-    process = subprocess.run(
-        [sys.executable, "-c", program], capture_output=True, text=True, timeout=TIMEOUT_S
-    )
-    assert "TimeoutError: the function has returned, but its threads ['upload']" in process.stderr
+def test_call_has_the_module_path_and_umask_of_its_submit(executor, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", "/opt/version2")
+    output = executor.submit(subprocess.check_output, ["printenv", "PYTHONPATH"]).result(TIMEOUT_S)
+    assert output == b"/opt/version2\n"
+    original_umask = os.umask(0o027)
+    try:
+        assert [executor.submit(os.umask, 0).result(TIMEOUT_S) for _ in range(2)] == [0o027] * 2
+    finally:
+        os.umask(original_umask)
 
 
-def test_progress_bar_does_not_end_worker(executor):
-    def show_progress():
-        list(importlib.import_module("tqdm").trange(3))
-        return os.getpid()
+@pytest.mark.parametrize("module", [random, numpy.random])
+def test_calls_do_not_copy_a_global_generator(executor, module):
+    draw_number = module.random
+    assert len(set(executor.map(lambda _: draw_number(), range(4), timeout=TIMEOUT_S))) == 4
 
-    assert len({executor.submit(show_progress).result(TIMEOUT_S) for _ in range(3)}) == 1
+
+def test_call_may_read_but_not_change_a_memmap(executor, tmp_path):
+    volume = numpy.memmap(tmp_path / "volume", dtype="float32", mode="w+", shape=(4, 4))
+    volume[:] = 2
+    for write in (
+        lambda rows: rows.fill(3),
+        lambda rows: numpy.add(rows, 1, out=rows),
+        lambda _: volume.fill(3),
+    ):
+        with pytest.raises(InvalidInputError, match="copy of the caller's open file"):
+            executor.submit(write, volume[::2].T).result(TIMEOUT_S)
+    for rows in (volume, volume[::2].T, volume[:0]):
+        assert executor.submit(numpy.sum, rows).result(TIMEOUT_S) == 2 * rows.size
+    assert executor.submit(lambda rows: rows.fill(3), volume.copy()).exception(TIMEOUT_S) is None
 
 
 @pytest.mark.parametrize("last_line", ["executor.shutdown(wait=False)", ""])
@@ -156,9 +133,11 @@ executor = nodelease.Executor("functions")
 futures = [executor.submit(abs, index) for index in range(20)]
 {last_line}
 """
-    subprocess.run([sys.executable, "-c", program], check=True, timeout=TIMEOUT_S)
     with Client() as client:
-        assert client.wait_for_tasks("functions", timeout_s=TIMEOUT_S).counts["succeeded"] == 20
+        earlier_count = client.get_task_summary("functions").counts["succeeded"]
+        subprocess.run([sys.executable, "-c", program], check=True, timeout=TIMEOUT_S)
+        counts = client.wait_for_tasks("functions", timeout_s=TIMEOUT_S).counts
+    assert counts["succeeded"] == earlier_count + 20
 
 
 def test_exception_with_zero_length_is_raised(executor):
@@ -204,16 +183,6 @@ def test_closed_stream_does_not_fail_later_calls(executor):
         assert executor.submit(use_streams).exception(TIMEOUT_S) is None
     with pytest.raises(ZeroDivisionError):
         executor.submit(lambda: sys.stderr.close() or 1 / 0).result(TIMEOUT_S)
-
-
-def test_success_waits_for_non_daemon_processes(executor, tmp_path):
-    def start_writer():
-        context = multiprocessing.get_context("fork")
-        context.Process(target=time.sleep, args=(1000,), daemon=True).start()
-        context.Process(target=lambda: time.sleep(0.5) or (tmp_path / "output").touch()).start()
-
-    executor.submit(start_writer).result(TIMEOUT_S)
-    assert (tmp_path / "output").exists()
 
 
 @pytest.mark.parametrize("argument_count", [2, 30_000])

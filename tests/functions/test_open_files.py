@@ -1,226 +1,229 @@
-"""The files that a call leaves open."""
+"""A call closes its own files. One that returns with a file open for writing fails."""
 
 import atexit
-import fcntl
+import bz2
+import ctypes
 import gzip
 import importlib
+import logging.handlers
+import lzma
 import os
-import signal
-import subprocess
+import re
+import sqlite3
 import sys
+import tarfile
+import tempfile
 import threading
+import time
 import zipfile
-import zlib
+from pathlib import Path
 
 import pytest
 
-from nodelease import Client
+from nodelease import Client, Executor, InvalidInputError
+from nodelease.verify.waiting import wait_until
 
 TIMEOUT_S = 120
 
-
-def test_buffers_are_written_before_the_result(executor, tmp_path):
-    def append_row(path, row):
-        if row % 2 == 0:  # The new file object has the same descriptor and inode.
-            vars(sys).pop("row_file", None)
-            sys.row_file = open(path, "a")  # noqa: SIM115
-        print(row, file=sys.row_file)
-        return os.getpid()
-
-    pids = set()
-    for row in range(4):
-        pids.add(executor.submit(append_row, tmp_path / "rows", row).result(TIMEOUT_S))
-        assert (tmp_path / "rows").read_text().split() == list(map(str, range(row + 1)))
-    assert len(pids) == 1
-
-
-def test_failed_flush_fails_only_its_call(executor, tmp_path):
-    def write_beyond_limit(path):
-        import resource
-
-        resource.setrlimit(resource.RLIMIT_FSIZE, (1, 1))
-        sys.row_file = open(path, "w")  # noqa: SIM115
-        sys.row_file.write("row")
-
-    with pytest.raises(OSError, match="File too large"):
-        executor.submit(write_beyond_limit, tmp_path / "rows").result(TIMEOUT_S)
-    assert executor.submit(abs, -1).result(TIMEOUT_S) == 1
+# By name: (a statement that binds `file` and writes "row" to `path`, a function that reads it back).
+WRITERS = {
+    "text": ("file = open(path, 'a'); file.write('row')", Path.read_bytes),
+    "gzip": ("file = gzip.open(path, 'wt'); file.write('row')", lambda p: gzip.decompress(p.read_bytes())),
+    "bz2": ("file = bz2.open(path, 'ab'); file.write(b'row')", lambda p: bz2.decompress(p.read_bytes())),
+    "lzma": ("file = lzma.open(path, 'at'); file.write('row')", lambda p: lzma.decompress(p.read_bytes())),
+    "zip": (
+        "file = zipfile.ZipFile(path, 'w'); file.writestr('entry', 'row')",
+        lambda path: zipfile.Path(path, "entry").read_bytes(),
+    ),
+    "tar": (
+        "file = tarfile.open(path, 'w:gz'); file.addfile(tarfile.TarInfo('row'))",
+        lambda path: gzip.decompress(path.read_bytes()).partition(b"\0")[0],
+    ),
+}
+MODULES = {module.__name__: module for module in (bz2, gzip, lzma, tarfile, zipfile)}
 
 
-def test_reopened_stderr_is_the_log_of_each_call(executor):
-    def print_row(row):
-        sys.log_file = getattr(sys, "log_file", None) or open("/dev/stderr", "w")  # noqa: SIM115
-        print(row, file=sys.log_file)
-
-    with Client() as client:
-        for task_id in (1, 2, 3):
-            executor.submit(print_row, task_id).result(TIMEOUT_S)
-            assert client.read_task_logs("functions", task_id, stream="stderr") == b"%d\n" % task_id
+def expect_open_file(path):
+    return pytest.raises(OSError, match=rf"returned with \[{re.escape(repr(str(path)))}\] open for writing")
 
 
-@pytest.fixture
-def write_gzip_row():
-    def write_row(path, mode, row):  # A local function is pickled by value.
-        if not hasattr(sys, "row_file"):
-            sys.row_file = gzip.open(path, mode)  # noqa: SIM115
-        sys.row_file.write(row)
+@pytest.mark.parametrize("writer", WRITERS)
+def test_call_fails_unless_it_closes_its_file(executor, tmp_path, writer):
+    statement, read_file = WRITERS[writer]
+    modules = MODULES
 
-    return write_row
+    def write_row(path, is_closed):
+        exec(statement, variables := {"path": path, **modules})
+        if is_closed:
+            variables["file"].close()
+        else:
+            atexit.register(variables["file"].close)
 
-
-def test_gzip_file_is_complete_after_each_call(executor, tmp_path, write_gzip_row):
-    path, rows = tmp_path / "rows.gz", ["row", "", os.urandom(100_000).hex(), "row"]
-    for count, row in enumerate(rows, 1):
-        executor.submit(write_gzip_row, path, "wt", row).result(TIMEOUT_S)
-        assert gzip.decompress(path.read_bytes()).decode() == "".join(rows[:count])
-    executor.submit(lambda: sys.row_file.close()).result(TIMEOUT_S)
-    assert zlib.decompress(path.read_bytes(), wbits=31) == gzip.decompress(path.read_bytes())  # One member.
-
-
-def test_several_processes_append_to_a_gzip_file(executor, tmp_path, write_gzip_row):
-    path, expected_text = tmp_path / "rows.gz", ""
-    for row in ("row " * 9, "", "row " * 9):
-        executor.submit(write_gzip_row, path, "at", row).result(TIMEOUT_S)
-        with gzip.open(path, "at") as file:
-            file.write("caller")
-        expected_text += f"{row}caller"
-        assert gzip.decompress(path.read_bytes()).decode() == expected_text
-    executor.submit(lambda: sys.row_file.close()).result(TIMEOUT_S)
-    assert gzip.decompress(path.read_bytes()).decode() == expected_text
+    with expect_open_file(tmp_path / "open"):
+        executor.submit(write_row, tmp_path / "open", False).result(TIMEOUT_S)
+    executor.submit(write_row, tmp_path / "closed", True).result(TIMEOUT_S)
+    assert read_file(tmp_path / "closed") == b"row"
 
 
-def test_later_call_does_not_rewrite_a_gzip_trailer(executor, tmp_path, write_gzip_row):
-    executor.submit(write_gzip_row, path := tmp_path / "rows.gz", "wt", "row").result(TIMEOUT_S)
-    path.write_text("replaced")
-    executor.submit(abs, 0).result(TIMEOUT_S)
-    assert path.read_text() == "replaced"
-
-
-@pytest.mark.parametrize("mode", ["w", "a"])
-def test_zip_file_is_complete_after_each_call(executor, tmp_path, mode):
-    def write_entry(name):
-        if not hasattr(sys, "archive"):
-            sys.archive = zipfile.ZipFile(path, mode, zipfile.ZIP_DEFLATED)
-        sys.archive.writestr(name, name * 100)
-
-    def read_entries():
-        with zipfile.ZipFile(path) as archive:
-            return [archive.read(name).decode() for name in archive.namelist()]
-
-    path, names = tmp_path / "rows.zip", ["first", "second", "third"]
-    for count, name in enumerate(names, 1):
-        executor.submit(write_entry, name).result(TIMEOUT_S)
-        assert read_entries() == [name * 100 for name in names[:count]]
-    data = path.read_bytes()
-    path.write_text("replaced")
-    executor.submit(abs, 0).result(TIMEOUT_S)
-    assert path.read_bytes() == b"replaced"
-    path.write_bytes(data)
-    executor.submit(lambda: sys.archive.close()).result(TIMEOUT_S)
-    assert path.read_bytes() == data
-
-
-def test_open_entry_of_a_zip_file_is_not_overwritten(executor, tmp_path):
-    def open_entry():
-        sys.archive = zipfile.ZipFile(path, "w")
-        sys.archive.writestr("first", "row")
-        sys.entry = sys.archive.open("second", "w")
-        sys.entry.write(b"row")
-
-    path = tmp_path / "rows.zip"
-    executor.submit(open_entry).result(TIMEOUT_S)
-    executor.submit(lambda: (sys.entry.write(b"s"), sys.entry.close())).result(TIMEOUT_S)
-    with zipfile.ZipFile(path) as archive:
-        assert (archive.read("first"), archive.read("second")) == (b"row", b"rows")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an idle worker is killed")
-def test_atexit_handler_runs_at_the_end_of_the_pilot(executor, tmp_path):
-    executor.submit(lambda: atexit.register((tmp_path / "summary").touch)).result(TIMEOUT_S)
-    executor.shutdown()
-    with Client() as client:
-        client.stop_pilot("functions")
-        client.wait_for_pilot_end("functions")
-    assert (tmp_path / "summary").exists()
-
-
-def test_pipe_of_a_child_is_flushed(executor, tmp_path):
-    def write_row(path):
-        with open(path, "w") as file:
-            sys.child = subprocess.Popen(["sort"], stdin=subprocess.PIPE, stdout=file, text=True)
-        sys.child.stdin.write("row")
-
-    executor.submit(write_row, tmp_path / "rows").result(TIMEOUT_S)
-    assert (tmp_path / "rows").read_text() == "row\n"
-
-
-@pytest.mark.parametrize("is_compressed", [False, True])
-def test_fifo_is_flushed(executor, tmp_path, is_compressed):
+@pytest.mark.parametrize("holder", ["c_library", "reference_cycle", "daemon_thread", "fifo", "gzip_handler"])
+def test_open_file_is_found_whatever_holds_it(executor, tmp_path, holder):
     def write_row():
-        if not hasattr(sys, "row_file"):
-            sys.row_file = (gzip.open if is_compressed else open)(path, "wt")
-        sys.row_file.write("row")
+        if holder == "c_library":
+            (libc := ctypes.CDLL(None)).fopen.restype = ctypes.c_void_p
+            libc.fputs(b"row", ctypes.c_void_p(libc.fopen(bytes(path), b"w")))
+        elif holder == "gzip_handler":
+            logging.root.addHandler(logging.StreamHandler(gzip.open(path, "wt")))  # noqa: SIM115
+        else:
+            (file := open(path, "w")).write("row")  # noqa: SIM115
+            if holder == "reference_cycle":
+                importlib.import_module("gc").disable()
+                file.cycle = file
+            elif holder == "daemon_thread":
+                threading.Thread(target=lambda: (threading.Event().wait(), file), daemon=True).start()
+            else:
+                sys.row_file = file
 
-    os.mkfifo(path := tmp_path / "fifo")
-    with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as reader:
-        for _ in range(2):
-            executor.submit(write_row).result(TIMEOUT_S)
-            assert (gzip.decompress if is_compressed else bytes)(reader.read(1000) or b"") == b"row"
-    with pytest.raises(BrokenPipeError):
+    os.mkfifo(fifo_path := tmp_path / "fifo")
+    path = fifo_path if holder == "fifo" else tmp_path / "rows"
+    with open(os.open(fifo_path, os.O_RDONLY | os.O_NONBLOCK), "rb"), expect_open_file(path):
         executor.submit(write_row).result(TIMEOUT_S)
 
 
-@pytest.mark.parametrize("handler", [signal.SIG_IGN, signal.SIG_DFL])
-def test_pipe_of_a_terminated_child_does_not_fail_the_call(executor, handler):
-    def terminate_child():
-        signal.signal(signal.SIGPIPE, handler)
-        sys.child = subprocess.Popen(["sleep", "1000"], stdin=subprocess.PIPE)
-        sys.child.stdin.write(b"row")
-        sys.child.terminate()
-        return sys.child.wait()
+def test_exception_of_the_call_precedes_its_open_file(executor, tmp_path):
+    def raise_with_open_file():
+        sys.row_file = open(tmp_path / "rows", "w")  # noqa: SIM115
+        raise KeyError("scan")
 
-    assert executor.submit(terminate_child).result(TIMEOUT_S) == -signal.SIGTERM
-
-
-@pytest.mark.parametrize(
-    "has_daemon_thread",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be the writer"),
-        ),
-    ],
-)
-def test_full_pipe_fails_only_its_call(executor, has_daemon_thread):
-    def fill_pipe():
-        if has_daemon_thread:
-            threading.Thread(target=threading.Event().wait, daemon=True).start()
-        importlib.import_module("nodelease.functions.open_files").PIPE_TIMEOUT_S = 0.1
-        _, descriptor = os.pipe()
-        os.write(descriptor, bytes(fcntl.fcntl(descriptor, fcntl.F_GETPIPE_SZ)))
-        sys.row_file = open(descriptor, "w")  # noqa: SIM115
-        sys.row_file.write("row")
-
-    with pytest.raises(TimeoutError, match="reader"):
-        executor.submit(fill_pipe).result(TIMEOUT_S)
+    with pytest.raises(KeyError):
+        executor.submit(raise_with_open_file).result(TIMEOUT_S)
     assert executor.submit(abs, -1).result(TIMEOUT_S) == 1
 
 
-def test_memory_handler_is_flushed_before_the_result(executor, tmp_path):
-    def log_row(path):
-        import logging.handlers
+def test_descriptors_without_data_to_lose_keep_the_worker(executor, tmp_path):
+    def keep_descriptors():
+        files = [open(path), open(os.devnull, "w"), tempfile.TemporaryFile(), os.pipe()]  # noqa: SIM115
+        vars(sys).setdefault("kept_files", []).append(files)
+        return os.getpid()
 
-        logger = logging.getLogger("rows")
-        logger.addHandler(logging.handlers.MemoryHandler(100, target=logging.FileHandler(path, delay=True)))
-        logger.warning("row")
-
-    executor.submit(log_row, tmp_path / "rows").result(TIMEOUT_S)
-    assert (tmp_path / "rows").read_text() == "row\n"
+    (path := tmp_path / "input").touch()
+    assert len({executor.submit(keep_descriptors).result(TIMEOUT_S) for _ in range(2)}) == 1
 
 
-def test_call_reads_a_writable_file_of_the_caller(executor, tmp_path):
+def test_abandoned_zip_file_does_not_corrupt_a_later_archive(executor, tmp_path):
+    def write_archive(must_raise):
+        archive = zipfile.ZipFile(path, "w")
+        archive.writestr("first", "a" * 1000)
+        if must_raise:
+            raise ConnectionError
+        archive.writestr("second", "b" * 1000)
+        archive.close()
+
+    def export_with_retry():
+        importlib.import_module("gc").disable()
+        errors = []  # Its traceback keeps the first `ZipFile` in a reference cycle.
+        try:
+            write_archive(True)
+        except ConnectionError as error:
+            errors.append(error)
+        write_archive(False)
+
+    with expect_open_file(path := tmp_path / "rows.zip"):
+        executor.submit(export_with_retry).result(TIMEOUT_S)
+    with zipfile.ZipFile(path) as archive:
+        assert (archive.namelist(), archive.testzip()) == (["first", "second"], None)
+
+
+@pytest.mark.parametrize("is_allowed", [False, True])
+@pytest.mark.parametrize(("library", "mode"), [("gzip", "wb"), ("gzip", "ab"), ("lzma", "ab")])
+def test_worker_does_not_write_to_the_file_of_an_import(executor, tmp_path, library, mode, is_allowed):
+    """The caller saves its rows to the same path while the call runs."""
+
+    def import_and_wait():
+        importlib.import_module("row_store")
+        Path("imported").touch()
+        while not Path("saved").exists():
+            time.sleep(0.01)
+
+    (tmp_path / "row_store.py").write_text(f"import {library}\nFILE = {library}.open('rows', {mode!r})")
+    with Executor("functions", allowed_open_files=["rows"] * is_allowed) as new_executor:
+        future = new_executor.submit(import_and_wait)
+        try:
+            wait_until((tmp_path / "imported").exists, TIMEOUT_S, "the import")
+            (tmp_path / "rows").write_bytes(data := MODULES[library].compress(b"row"))
+        finally:
+            (tmp_path / "saved").touch()
+    assert isinstance(future.exception(), type(None) if is_allowed else OSError)
+    executor.submit(abs, 0).result(TIMEOUT_S)  # Its worker replaces the idle one.
+    assert (tmp_path / "rows").read_bytes() == data
+
+
+@pytest.mark.parametrize("pattern", ["cache.db*", "*", "{directory}/link/cache.db*"])
+def test_allowed_file_stays_open_across_calls(executor, tmp_path, pattern):
+    def count_calls():
+        if not hasattr(sys, "connection"):
+            sys.connection = sqlite3.connect("cache.db", isolation_level=None)
+            sys.connection.executescript("pragma journal_mode=wal; create table calls (pid)")
+        sys.connection.execute("insert into calls values (?)", [os.getpid()])
+        return sys.connection.execute("select count(*), count(distinct pid) from calls").fetchone()
+
+    (tmp_path / "link").symlink_to(".")
+    with Executor("functions", allowed_open_files=[pattern.format(directory=tmp_path)]) as new_executor:
+        assert [new_executor.submit(count_calls).result(TIMEOUT_S) for _ in range(2)] == [(1, 1), (2, 1)]
+
+
+def test_pattern_allows_no_other_file(executor, tmp_path):
+    with Executor("functions", allowed_open_files=["*.db"]) as new_executor:
+        future = new_executor.submit(
+            lambda: [os.open(name, os.O_CREAT | os.O_RDWR) for name in ("a.db", "b")]
+        )
+    with expect_open_file(tmp_path / "b"):
+        future.result()
+
+
+@pytest.mark.parametrize("patterns", ["cache.db", Path("cache.db"), [""]])
+def test_invalid_patterns_are_refused(executor, patterns):
+    with pytest.raises(InvalidInputError, match="allowed_open_files"):
+        Executor("functions", allowed_open_files=patterns)
+
+
+@pytest.mark.parametrize("is_buffered", [False, True])
+def test_logging_handler_keeps_its_file_and_loses_no_record(executor, tmp_path, is_buffered):
+    def log_row(row):
+        if not (logger := logging.getLogger("rows")).handlers:
+            handler = logging.FileHandler(tmp_path / "rows", "w", delay=True)
+            logger.addHandler(logging.handlers.MemoryHandler(100, target=handler) if is_buffered else handler)
+        logger.warning(row)
+
+    for count, row in enumerate("ab", 1):
+        executor.submit(log_row, row).result(TIMEOUT_S)
+        assert (tmp_path / "rows").read_text().split() == list("ab"[:count])
+
+
+@pytest.mark.parametrize("printer", ["logger_of_dev_stderr", "printf"])
+def test_printed_text_is_in_the_log_of_its_call(executor, printer):
+    def print_task_id():
+        task_id = int(os.environ["NODELEASE_TASK_ID"])
+        if printer == "printf":
+            ctypes.CDLL(None).printf(b"%d\n", task_id)
+        else:
+            logging.basicConfig(filename="/dev/stderr", format="%(message)s")
+            logging.warning("%d", task_id)
+        return task_id
+
+    with Client() as client:
+        for task_id in [executor.submit(print_task_id).result(TIMEOUT_S) for _ in range(3)]:
+            assert client.read_task_logs("functions", task_id, stream="stderr") == b"%d\n" % task_id
+
+
+def test_reopened_stderr_is_an_open_file(executor):
+    with expect_open_file("/dev/stderr"):
+        executor.submit(lambda: setattr(sys, "log", open("/dev/stderr", "w"))).result(TIMEOUT_S)  # noqa: SIM115
+
+
+def test_call_reads_but_does_not_write_a_file_of_the_caller(executor, tmp_path):
     with open(tmp_path / "rows", "w+") as file:
         file.write("first\nsecond\n")
         file.seek(len("first\n"))
         assert executor.submit(lambda: (file.name, file.read())).result(TIMEOUT_S) == (file.name, "second\n")
+        with pytest.raises(InvalidInputError, match="copy of the caller's open file"):
+            executor.submit(print, "row", file=file, flush=True).result(TIMEOUT_S)

@@ -6,11 +6,12 @@ import contextlib
 import itertools
 import logging
 import os
+import signal
 import sys
 import threading
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import BrokenExecutor, CancelledError, Future
 from dataclasses import dataclass
 from functools import partial
@@ -29,6 +30,7 @@ from nodelease.functions import payloads
 from nodelease.functions.caller_state import ARGUMENTS_VARIABLE, DIRECTORY_VARIABLE, encode_arguments
 from nodelease.functions.dask_shuffles import get_hash_seed, select_task_shuffle
 from nodelease.functions.module_path import add_module_path
+from nodelease.functions.open_files import PATTERNS_VARIABLE, encode_patterns
 from nodelease.functions.payload_files import PayloadFiles
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError, UnavailableError
 from nodelease.protocol.inheritance import Inheritance
@@ -76,6 +78,8 @@ class Executor(concurrent.futures.Executor):
 
     `task_options` are the `TASK_OPTIONS` fields of `TaskSpec`. Calls above 16 KiB are files in
     `payload_directory` (default: `working_directory`), which the nodes must share with this process.
+    A call fails if it returns with a file open for writing, unless the path matches one of the glob patterns
+    `allowed_open_files`, as by `PurePath.match`. Nothing flushes or closes such a file.
     """
 
     def __init__(
@@ -87,6 +91,7 @@ class Executor(concurrent.futures.Executor):
         payload_directory: PathLike | None = None,
         environment: Mapping[str, str] | None = None,
         export: Export = "ALL",
+        allowed_open_files: Iterable[PathLike] = (),
         **task_options: Any,
     ) -> None:
         self.pilot = pilot
@@ -96,6 +101,7 @@ class Executor(concurrent.futures.Executor):
         self._default_spec = self._create_spec({})
         self._working_directory = resolve_directory(working_directory) if working_directory else None
         self._environment = {"PYTHONHASHSEED": get_hash_seed(), **(environment or {})}
+        self._environment[PATTERNS_VARIABLE] = encode_patterns(allowed_open_files)
         self._module_directory = os.getcwd()
         self._export = export
         capture_inheritance(export)  # An invalid `export` raises here, and not in each future.
@@ -391,6 +397,8 @@ class Executor(concurrent.futures.Executor):
         task = result.task
         log = self._read_output(task.id, "stderr")[-MAX_LOG_EXCERPT_BYTES:].decode(errors="replace")
         reason = task.reason or f"its worker exited with exit code {task.exit_code}"
+        if task.exit_code == -signal.SIGALRM:
+            reason += "; a worker gets SIGALRM if its exit times out, as with buffered data for a full pipe"
         return TaskFailedError(
             f"task {task.id} of pilot {self.pilot} on {task.node}: {reason}\n{log}".strip()
         )

@@ -8,10 +8,11 @@ directory, environment and GPUs. The worker's standard input is a `SOCK_SEQPACKE
 2. The worker writes its output, and answers with one byte, the exit code. It must leave no process of the
    attempt running. It may instead exit with that code, and the node then kills those processes.
 
-An idle worker keeps its memory until another worker replaces it or the pilot loses the node.
+An idle worker is killed when the node starts another process in its place, or when the pilot loses the node.
 """
 
 import ctypes
+import inspect
 import os
 import pickle
 import posix
@@ -19,14 +20,14 @@ import socket
 import sys
 import threading
 import traceback
-from multiprocessing import active_children
+from functools import partial
 from typing import Any
 
 from nodelease.functions.caller_state import DIRECTORY_VARIABLE, restore_arguments
 from nodelease.functions.module_path import restore_path_order, restore_python_path
 from nodelease.functions.open_files import OpenFiles
 from nodelease.functions.payloads import encode_exception, run_call
-from nodelease.functions.thread_shutdown import finish_threads, stop_progress_monitors
+from nodelease.functions.worker_exit import WorkerExit, stop_progress_monitors
 from nodelease.linux import PR_SET_CHILD_SUBREAPER, set_process_option
 
 MAX_MESSAGE_BYTES = 2**17
@@ -42,8 +43,9 @@ def serve_requests() -> None:
     restore_python_path()
     restore_arguments()
     working_directory = os.environ.pop(DIRECTORY_VARIABLE, None) or os.getcwd()
-    worker_pid, environment, open_files = os.getpid(), dict(os.environb), OpenFiles()
-    umask = os.umask(0o077)
+    open_files, worker_exit = OpenFiles([connection.fileno(), null_descriptor]), WorkerExit()
+    worker_pid, environment = os.getpid(), dict(os.environb)
+    umask, is_reusable = os.umask(0o077), True
     _track_import_variables(environment)
 
     def load_call(data: bytes) -> Any:
@@ -60,6 +62,22 @@ def serve_requests() -> None:
                 os.chdir(working_directory)
                 os.umask(umask)
 
+    def report_result(descriptor: int, result: bytes, exit_code: int, error: Exception | None = None) -> int:
+        """Write `result`, or the error that replaces a success, and return the exit code."""
+        nonlocal is_reusable
+        try:
+            open_files.require_closed_files(descriptor)
+        except Exception as file_error:
+            is_reusable, error = False, error or file_error
+        if error is not None and exit_code == 0:
+            result, exit_code = encode_exception(error), 1
+        _redirect_output(null_descriptor)
+        unwritten = memoryview(result)
+        while unwritten:
+            unwritten = unwritten[os.write(descriptor, unwritten) :]
+        os.close(descriptor)
+        return exit_code
+
     while True:
         message, descriptors, _, _ = socket.recv_fds(connection, MAX_MESSAGE_BYTES, 2)
         if not message:
@@ -74,33 +92,18 @@ def serve_requests() -> None:
         os.chdir(working_directory)
         os.umask(umask)
         result, exit_code = run_call(request, load_call)
-        stop_progress_monitors()
-        has_threads = threading.active_count() > 1  # Only the exit of the process stops a daemon thread.
-        needs_shutdown = has_threads or bool(active_children())  # An `atexit` handler joins those.
-        if needs_shutdown and exit_code == 0:
-            try:
-                finish_threads()
-            except TimeoutError as error:
-                result, exit_code = encode_exception(error), 1
-        try:
-            if os.getpid() == worker_pid:  # A forked child has copies of the buffers.
-                open_files.flush_files(result_descriptor)
-        except Exception as error:
-            needs_shutdown = True  # The unwritten buffer would fail each later call.
-            if exit_code == 0:
-                error.add_note("nodelease cannot flush a file that the call has left open")
-                result, exit_code = encode_exception(error), 1
-        _redirect_output(null_descriptor)
         if os.getpid() != worker_pid:  # The function forked, and this is the child.
+            _redirect_output(null_descriptor)
             os._exit(exit_code)
+        stop_progress_monitors()
+        has_leftovers = threading.active_count() > 1 or has_children()
+        if has_leftovers and exit_code == 0:
+            worker_exit.exit_normally(partial(report_result, result_descriptor, result, exit_code))
+        is_reusable = not has_leftovers and not _has_closed_stream()
         # The result and the answer follow each other at once, so that they wake the init only once.
-        must_exit = needs_shutdown or has_children() or _has_closed_stream()
-        unwritten = memoryview(result)
-        while unwritten:
-            unwritten = unwritten[os.write(result_descriptor, unwritten) :]
-        os.close(result_descriptor)
-        if must_exit:
-            os._exit(exit_code)  # The init kills what the call left running before it reports the outcome.
+        exit_code = report_result(result_descriptor, result, exit_code)
+        if not is_reusable:
+            os._exit(exit_code)  # A normal exit would write the buffers of a failed call's files.
         connection.send(bytes([exit_code]))
 
 
@@ -126,7 +129,7 @@ def _track_import_variables(environment: dict[bytes, bytes]) -> None:
     def record_change(event: str, arguments: tuple[Any, ...]) -> None:
         if event in ("os.putenv", "os.unsetenv") and any(
             frame.f_code.co_filename == "<frozen importlib._bootstrap>"
-            for frame, _ in traceback.walk_stack(sys._getframe())
+            for frame, _ in traceback.walk_stack(inspect.currentframe())
         ):
             if event == "os.unsetenv":
                 environment.pop(arguments[0], None)

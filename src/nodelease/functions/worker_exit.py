@@ -1,0 +1,67 @@
+"""Ends a worker whose call has left threads or processes, through the interpreter's own exit."""
+
+import atexit
+import logging
+import os
+import signal
+import sys
+import threading
+from collections.abc import Callable
+from typing import NoReturn
+
+EXIT_TIMEOUT_S = 30.0
+
+
+def stop_progress_monitors() -> None:
+    """tqdm's thread would end the worker after each call. The next progress bar starts another."""
+    for thread in threading.enumerate():
+        if type(thread).__module__ == "tqdm._monitor":
+            thread.was_killed.set()  # type: ignore[attr-defined]
+            thread.join(1.0)
+
+
+class WorkerExit:
+    """Create it before the first call, so that its `atexit` handler runs after those of the calls."""
+
+    def __init__(self) -> None:
+        self._report_result: Callable[[Exception | None], int] | None = None
+        atexit.register(self._finish_exit)
+
+    def exit_normally(self, report_result: Callable[[Exception | None], int]) -> NoReturn:
+        """Call `report_result`, which returns the exit code, once the threads and the handlers have ended.
+
+        After `EXIT_TIMEOUT_S` it gets a `TimeoutError` instead. If only the destruction of the objects
+        lasts until then, as for the buffer of a full pipe, SIGALRM kills the worker.
+        """
+
+        def report_timeout(*_: object) -> None:
+            error = TimeoutError(
+                f"the function has returned, but its threads {[each.name for each in _list_threads()]}, its "
+                f"processes or its atexit handlers have not finished in {EXIT_TIMEOUT_S:g} s; join a thread "
+                "or process before the function returns, or start it with daemon=True"
+            )
+            try:
+                report_result(error)
+            finally:
+                os._exit(1)
+
+        self._report_result = report_result
+        signal.signal(signal.SIGALRM, report_timeout)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGALRM])
+        signal.setitimer(signal.ITIMER_REAL, EXIT_TIMEOUT_S)
+        sys.exit(0)
+
+    def _finish_exit(self) -> None:
+        if self._report_result is None:
+            return
+        for thread in _list_threads():  # The interpreter joins none that an `atexit` handler has started.
+            if not thread.daemon:
+                thread.join()
+        logging.shutdown()  # Its own handler was registered earlier, so it would run after the report.
+        signal.signal(signal.SIGALRM, signal.SIG_DFL)
+        if exit_code := self._report_result(None):
+            os._exit(exit_code)
+
+
+def _list_threads() -> list[threading.Thread]:
+    return [thread for thread in threading.enumerate() if thread is not threading.main_thread()]
