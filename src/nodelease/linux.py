@@ -266,7 +266,9 @@ def read_file_identity(descriptor: int, name: bytes = b"") -> FileIdentity | Non
 class KillTimer:
     """A kernel timer that sends `signal_number` to the calling process, even while that is stopped."""
 
-    def __init__(self, signal_number: int = signal.SIGKILL) -> None:
+    def __init__(self, signal_number: int = signal.SIGKILL, interval_s: float = 0.0) -> None:
+        """With `interval_s`, the signal is repeated after the deadline."""
+        self._interval = divmod(int(interval_s * 1e9), 10**9)
         self._timer_id = ctypes.c_void_p()
         event = _SignalEvent(signal_number=signal_number, notify=_SIGEV_SIGNAL)
         result = _librt.timer_create(time.CLOCK_BOOTTIME, ctypes.byref(event), ctypes.byref(self._timer_id))
@@ -275,7 +277,7 @@ class KillTimer:
     def set_deadline(self, kill_at_s: float) -> None:
         # An expiry time of zero would disarm the timer.
         seconds, nanoseconds = divmod(max(1, int(min(max(kill_at_s, 0.0), _MAX_TIMER_S) * 1e9)), 10**9)
-        timer_spec = (ctypes.c_long * 4)(0, 0, seconds, nanoseconds)
+        timer_spec = (ctypes.c_long * 4)(*self._interval, seconds, nanoseconds)
         _check_result("timer_settime", _librt.timer_settime(self._timer_id, _TIMER_ABSTIME, timer_spec, None))
 
 

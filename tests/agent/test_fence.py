@@ -208,7 +208,7 @@ REPORT_CASES = {  # Test ID: (script, expected fields of the report that its las
         {"end_reason": "end_time", "exit_code": None},
     ),
     "walltime_with_slow_exit": (
-        [RANK_GRANT, True, CheckExits(99.0), 100.0, TIMER, 102.0, Probe()],
+        [RANK_GRANT, True, CheckExits(99.0), 100.0, TIMER, CheckExits(100.0), 102.0, Probe()],
         {"end_reason": "end_time"},
     ),
     "walltime_before_the_answer": ([RANK_GRANT, True, 100.0, TIMER], {"end_reason": None, "version": 0}),

@@ -6,7 +6,12 @@ import signal
 
 import pytest
 
-from nodelease.agent.containment.process_table import is_stopped, read_proc_file
+from nodelease.agent.containment.process_table import (
+    is_stopped,
+    read_proc_file,
+    read_thread_states,
+    send_signal,
+)
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import Grant, NodeReport, RankCommand, Revoke
@@ -93,16 +98,7 @@ linux.KillTimer.set_deadline = set_deadline
     asyncio.run(run_test())
 
 
-@pytest.mark.parametrize(
-    "is_agent_stopped",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(reason="no system call starts a process only before a deadline")
-        ),
-    ],
-)
-def test_init_that_is_stopped_after_its_check_starts_nothing_late(is_agent_stopped):
+def test_init_that_is_stopped_after_its_check_starts_nothing_late():
     prologue = """
 import pathlib, sys, time
 from nodelease.agent.containment import spawner
@@ -123,17 +119,78 @@ spawner.Spawner._prepare_spawn = prepare_spawn
             os.kill(init_pid, signal.SIGSTOP)
             await wait_until(lambda: is_stopped(init_pid))
             (site.work_directory / "checked").unlink()
-            if is_agent_stopped:
-                site.process.send_signal(signal.SIGSTOP)
-                await asyncio.sleep(4)
-                os.kill(init_pid, signal.SIGCONT)
-                await asyncio.sleep(1)
-            else:
-                await site.scheduler.receive(NodeReport, end_reason="start_missed")
-                await site.revoke(2)
+            await site.scheduler.receive(NodeReport, end_reason="start_missed")
+            await site.revoke(2)
             assert not (site.work_directory / "started").exists()
 
     asyncio.run(run_test())
+
+
+async def receive_rank_end(site):
+    def find_report():
+        reports = (message for message in site.scheduler.messages if isinstance(message, NodeReport))
+        return next((each for each in reports if each.end_reason or each.exit_code is not None), None)
+
+    return await wait_until(find_report)
+
+
+def test_init_that_is_stopped_before_it_reports_a_start_and_an_exit_proves_no_missed_start():
+    prologue = """
+import os, pathlib, sys, time
+from nodelease.agent import service
+from nodelease.agent.containment import supervisor
+def report_start(self, attempt, *, is_started, original=supervisor.Supervisor.report_start):
+    while self.running:
+        self.reap_children()
+    (path := pathlib.Path(sys.argv[1], "work/reaped")).touch()
+    while path.exists():
+        time.sleep(0.01)
+    original(self, attempt, is_started=is_started)
+supervisor.Supervisor.report_start = report_start
+def prevent_late_start(self, containment, original=service.AgentService._prevent_late_start):
+    while not os.path.exists(sys.argv[1] + "/work/stopped"):
+        time.sleep(0.01)
+    original(self, containment)
+    pathlib.Path(sys.argv[1], "work/checked").touch()
+service.AgentService._prevent_late_start = prevent_late_start
+"""
+
+    async def run_test():
+        async with open_patched_site(prologue) as site:
+            [init_pid] = list_inits(site)
+            grant_command(site, "exit 3", start_within_s=4)
+            await site.wait_for_files("reaped")
+            os.kill(init_pid, signal.SIGSTOP)
+            await wait_until(lambda: read_thread_states(init_pid) == {b"T"})
+            (site.work_directory / "stopped").touch()
+            await site.wait_for_files("checked")
+            (site.work_directory / "reaped").unlink()
+            send_signal(init_pid, signal.SIGCONT)
+            return await receive_rank_end(site)
+
+    report = asyncio.run(run_test())
+    assert (report.end_reason, report.exit_code) == (None, 3)
+
+
+@pytest.mark.parametrize(
+    ("first_late_rank", "expected_reason"), [(0, "start_missed"), (1, "containment_lost")]
+)
+def test_start_is_missed_only_if_no_rank_of_the_node_has_started(first_late_rank, expected_reason):
+    prologue = f"""
+from nodelease.agent.containment import spawner
+def prepare_spawn(self, spawn, original=spawner.Spawner._prepare_spawn):
+    if spawn.start.attempt_id.attempt >= {first_late_rank}:
+        spawn.start.start_by_s = 0.0
+    return original(self, spawn)
+spawner.Spawner._prepare_spawn = prepare_spawn
+"""
+
+    async def run_test():
+        async with open_patched_site(prologue) as site:
+            grant_command(site, "exec sleep 600", ranks_per_node=2)
+            return await receive_rank_end(site)
+
+    assert asyncio.run(run_test()).end_reason == expected_reason
 
 
 def test_agent_that_cannot_create_a_containment_reports_it_until_it_can():

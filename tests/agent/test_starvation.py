@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from nodelease.agent.containment.process_table import has_ended
 from nodelease.launch.output_filters import KILLED_FILTER_ERROR
 from nodelease.protocol.attempts import RenewLease
 from nodelease.protocol.clock import read_clock_s
@@ -17,6 +18,7 @@ from tests.agent.test_containment import WAIT_FOR, find_containment
 from tests.agent.test_rank_exits import grant_command, list_inits
 from tests.agent.test_starts import NO_CLOSE_TIMEOUT_SCRIPT
 
+LEASE_S = 8.0
 # It exits with 0, but a busy child takes the core that its threads need to end. The child creates `exiting`.
 SLOW_EXIT_PROGRAM = """
 import hashlib, os, pathlib, threading, time
@@ -56,8 +58,8 @@ def end_late(self, attempt):
 Supervisor.end_main_process = end_late
 """
 RESUME_LEAD_SCRIPT = """
-from nodelease.agent.containment import init_handle
-init_handle.RESUME_LEAD_S = {}
+from nodelease.agent.containment import init_timer
+init_timer.RESUME_LEAD_S = {}
 """
 # The thread that has started a command does not run again.
 STALLED_SPAWN_SCRIPT = """
@@ -171,7 +173,7 @@ def test_task_that_ends_before_its_start_has_returned_has_exited(exit_code):
 
 
 async def finish_task_under_paused_init(site, pilot):
-    pilot.launch(1, "touch started; " + WAIT_FOR.format("finish"))
+    pilot.launch(1, "echo result; touch started; " + WAIT_FOR.format("finish"))
     await site.wait_for_files("started")
     os.kill(init_pid := find_containment(site)["init"], signal.SIGSTOP)
     await wait_until(lambda: ") T " in Path(f"/proc/{init_pid}/stat").read_text())
@@ -200,13 +202,17 @@ def test_paused_init_starts_its_command_before_the_walltime_ends():
     asyncio.run(run_command())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the init reads exit codes")
-def test_task_that_ends_under_a_paused_init_has_exited_after_the_lease():
+def test_task_that_ends_while_all_daemons_of_its_node_are_paused_has_exited_after_the_lease():
     async def run_task():
-        async with open_patched_site("") as site:
-            pilot = await site.grant_to_pilot(1, lease_until_s=read_clock_s() + 600)
+        async with open_patched_site(RESUME_LEAD_SCRIPT.format(LEASE_S / 2)) as site:
+            pilot = await site.grant_to_pilot(1, lease_until_s=read_clock_s() + LEASE_S)
             await finish_task_under_paused_init(site, pilot)
-            os.kill(find_containment(site)["keeper"], signal.SIGKILL)  # As its timer does at the lease's end.
+            pids = find_containment(site)
+            for pid in (site.process.pid, pids["keeper"]):
+                os.kill(pid, signal.SIGSTOP)
+            await wait_until(lambda: has_ended(pids["init"]))
+            site.process.send_signal(signal.SIGCONT)
             return await pilot.receive_outcome(1)
 
-    assert asyncio.run(run_task()).kind == "exited"
+    outcome = asyncio.run(run_task())
+    assert (outcome.kind, outcome.exit_code, outcome.stdout.inline) == ("exited", 0, b"result\n")

@@ -29,7 +29,7 @@ def test_every_promise_holds_for_fresh_seeds(batch_index):
 
 def test_seeds_reach_every_kind_of_fault_and_work():
     expected_names = {
-        *("crashes", "pauses", "partitions", "store_outages", "lost_run_directories"),
+        *("crashes", "pauses", "partitions", "store_outages", "lost_run_directories", "init_stalls"),
         *("loaned_nodes", "loan_extensions", "rescinded_nodes", "granted_runs", "refused_runs"),
         *("reclaimed_processes", "lost_processes", "succeeded_tasks", "failed_tasks", "cancelled_tasks"),
         "feasible_requests",

@@ -254,6 +254,15 @@ def hide_world_from_scheduler(monkeypatch):
     wrap_function(monkeypatch, Launcher, "complete_report", complete_report)
 
 
+def take_missing_start_report_as_proof(monkeypatch):
+    def apply_rank_report(original, ledger, run, node, report):
+        if report.end_reason and not report.is_started:
+            report = replace(report, end_reason="start_missed")
+        original(ledger, run, node, report)
+
+    wrap_function(monkeypatch, nodes, "apply_rank_report", apply_rank_report)
+
+
 CASES = [  # (plant_bug, profile, expected_checks)
     (grant_before_clean, "mixed", {"one_owner"}),
     (ignore_processes_of_previous_agent, "mixed", {"one_owner"}),
@@ -274,6 +283,7 @@ CASES = [  # (plant_bug, profile, expected_checks)
     (never_report_settled_queue, "none", {"liveness"}),
     (acknowledge_unconfirmed_extension, "mixed", {"true_extension"}),
     (report_kill_without_proof, "none", {"proven_kill"}),
+    (take_missing_start_report_as_proof, "mixed", {"observed_state"}),
     (ignore_failed_rank, "none", {"coupled_ranks"}),
     (hold_finished_nodes, "none", {"finished_node"}),
     (declare_reporting_node_lost, "mixed", {"firm_command"}),

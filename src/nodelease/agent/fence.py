@@ -62,6 +62,7 @@ from nodelease.protocol.node import (
 
 REPORT_DELAY_FRACTION = 1 / 3  # Of `substitution_timeout_s`.
 STALLED_INIT_DETAIL = "the init was stalled at the end of the walltime"
+PARTIAL_START_DETAIL = "only some of the node's ranks could start in time"
 
 PilotCommand = Attach | Launch | Cancel | RenewLease | ConfirmOutcomes
 
@@ -152,6 +153,7 @@ class Fence:
         ownership = self._get_live_ownership()
         if ownership is not None and ownership.close_kind is None:
             times_s += (ownership.lease_until_s, ownership.end_at_s, ownership.kill_at_s)
+            times_s.append(ownership.postponement_at_s)
             if self._suspended_at_s is None:
                 times_s += (attempt.time_out_at_s for attempt in ownership.running.values())
             if not ownership.is_signalled:
@@ -203,9 +205,9 @@ class Fence:
         self._early_attaches = {key: attach for key, attach in self._early_attaches.items() if key[0] != peer}
 
     def handle_rank_start(
-        self, is_started: bool, now_s: float, started_at_s: float = -math.inf
+        self, is_started: bool, now_s: float, started_at_s: float = -math.inf, *, is_partial: bool = False
     ) -> list[Effect]:
-        """The Grant's command was executed at `started_at_s`, or its `start_by_s` had passed."""
+        """The arguments are those of `RankStarted`, for all ranks of the node."""
         if (ownership := self._get_live_ownership()) is not None:
             ownership.is_started, rank = is_started, ownership.grant.rank_command
             if is_started and rank is not None and ownership.is_active and now_s < ownership.end_at_s:
@@ -213,6 +215,10 @@ class Fence:
             if not is_started:
                 ownership.running.clear()
                 self._end_grant(ownership, "start_missed", now_s)
+                ownership.end_reason = "start_missed"  # Also if the walltime has ended first.
+            elif is_partial:
+                ownership.detail = PARTIAL_START_DETAIL
+                self._end_grant(ownership, "containment_lost", now_s)
             self._request_report()
         return self._finish_step(now_s)
 
@@ -344,11 +350,11 @@ class Fence:
         return self._finish_step(now_s)
 
     def _is_timeout_unproven(self, ownership: Ownership) -> bool:
+        is_checked = ownership.exits_checked_at_s >= self._kernel_kill_at_s - STALL_TOLERANCE_S
         return (
             ownership.end_reason == "end_time"
-            and ownership.is_started
             and RANK_ATTEMPT_ID in ownership.running
-            and ownership.exits_checked_at_s < self._kernel_kill_at_s - STALL_TOLERANCE_S
+            and not (ownership.is_started and is_checked)
         )
 
     def _get_live_ownership(self) -> Ownership | None:
@@ -388,9 +394,8 @@ class Fence:
         is_late = rank is not None and now_s > rank.start_by_s
         if rank is not None and not is_late:
             ownership.apply_start_delay(rank, now_s)
-        ownership.end_reason = "start_missed" if is_late else ownership.get_expiry_reason(now_s)
-        if ownership.end_reason is not None:
-            ownership.is_empty = True
+        if (expiry_reason := ownership.get_expiry_reason(now_s)) is not None or is_late:
+            ownership.end_reason, ownership.is_empty = "start_missed" if rank else expiry_reason, True
             return
         if self._has_hooks:
             self._needs_hooks, self._pending_hooks = True, RunHooks(grant.owner, grant.user)
@@ -502,6 +507,9 @@ class Fence:
         elif ownership.is_revoked and (now_s >= ownership.kill_at_s or not ownership.running):
             self._close_containment(ownership, "reclaimed", now_s)
         else:
+            if now_s >= ownership.postponement_at_s and (rank := ownership.grant.rank_command) is not None:
+                ownership.apply_start_delay(rank, now_s)
+                self._request_report()
             for attempt_id, attempt in ownership.running.items():
                 if now_s >= attempt.time_out_at_s and self._suspended_at_s is None:
                     self._kill_attempt(ownership, attempt_id, "timed_out")

@@ -169,7 +169,9 @@ class Launcher:
                     folded_messages.append(self._create_ending(outcome))
                 if outcome is not None or (is_server and not has_waiting_rank):
                     self._close_server()
-            elif not isinstance(message, RankStarted) or not message.is_started or group.handle_rank_start():
+            elif isinstance(message, RankStarted):
+                folded_messages += group.handle_rank_start(message)
+            else:
                 folded_messages.append(message)
         self._apply_changes(group)
         return folded_messages

@@ -27,6 +27,8 @@ ORDERLY_END_LEAD_S = 0.1
 STALL_TOLERANCE_S = 1.0
 # A containment that was asked to close is destroyed after this long, unless its init is starved.
 CLOSE_TIMEOUT_S = 2.0
+MAX_CLOSE_EXTENSION_COUNT = 14  # A starved init gets `CLOSE_TIMEOUT_S` again at most this often.
+MAX_CLOSE_EXTENSION_S = MAX_CLOSE_EXTENSION_COUNT * CLOSE_TIMEOUT_S
 EXIT_PROGRESS_TIMEOUT_S = 60.0  # A revoked node whose killed processes make no progress this long is faulty.
 # What a handoff does not need waits for the start of the next owner's command, but at most this long.
 MAX_DEFERRAL_S = 0.5
@@ -102,6 +104,15 @@ class Ownership:
         return self.end_by_s - self._end_margin_s - ORDERLY_END_LEAD_S
 
     @property
+    def postponement_at_s(self) -> float:
+        """When the walltime of a command that is still starting begins anew, ahead of the kernel timer."""
+        rank = self.grant.rank_command
+        if rank is None or rank.granted_at_s is None or self.is_started or not self.is_active:
+            return math.inf
+        time_s = max(self.end_by_s, rank.granted_at_s + rank.walltime_s) - rank.walltime_s / 3
+        return time_s if time_s < rank.start_by_s else math.inf
+
+    @property
     def signal_at_s(self) -> float:
         """The start of the notice period of a Revoke, or of the one before `end_at_s`."""
         notice_s = self.grant.notice_s
@@ -159,8 +170,11 @@ class Ownership:
 
     def _may_have_exited(self, now_s: float) -> bool:
         """Return whether the init has yet to tell if the command exited before its walltime."""
-        is_closing = self.end_reason == "end_time" and not self.is_revoked
-        return is_closing and RANK_ATTEMPT_ID in self.running and now_s < self.kill_at_s + CLOSE_TIMEOUT_S
+        if self.end_reason != "end_time" or self.is_revoked or RANK_ATTEMPT_ID not in self.running:
+            return False
+        if self.exits_checked_at_s < self.kill_at_s:
+            return now_s < self.end_by_s + MAX_CLOSE_EXTENSION_S
+        return now_s < self.kill_at_s + CLOSE_TIMEOUT_S
 
     def raise_incarnation(self, incarnation: int) -> None:
         if incarnation > self._incarnation:

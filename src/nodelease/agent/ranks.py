@@ -9,6 +9,7 @@ import sys
 
 from msgspec.structs import replace
 
+from nodelease.agent.containment.channel import RankStarted
 from nodelease.agent.effects import RANK_ATTEMPT_ID, KillAttempt, StartProcess
 from nodelease.launch.control import RankExited, ServerToAgent, StepsCounted, WorldStarted
 from nodelease.launch.environment import create_rank_variables, get_python_path
@@ -35,7 +36,7 @@ class RankGroup:
         step = context.command_step
         self._rank_count = step.ranks_per_node if not context.is_once else int(step.node_index == 0)
         self._running = set(range(self._rank_count))
-        self._unstarted_count = self._rank_count
+        self._starts: list[bool] = []  # The `is_started` of each rank that the init has reported.
         self._server_numbers = itertools.count()
         self._exit_code = 0
         self._outcome: Outcome | None = None  # Of the latest rank, or of one that a handoff has ended.
@@ -64,10 +65,12 @@ class RankGroup:
         command = Command(argv, "/", environment)
         self.commands.append(StartProcess(self.server_id, command, run_command=self.context.command))
 
-    def handle_rank_start(self) -> bool:
-        """Return whether every rank has started."""
-        self._unstarted_count -= 1
-        return self._unstarted_count <= 0
+    def handle_rank_start(self, message: RankStarted) -> list[RankStarted]:
+        """Return the message for the fence once the init has reported every rank."""
+        self._starts.append(message.is_started)
+        if len(self._starts) < self._rank_count:
+            return []
+        return [RankStarted(any(self._starts), message.time_s, is_partial=len(set(self._starts)) > 1)]
 
     def handle_server_message(self, message: ServerToAgent) -> None:
         if isinstance(message, StepsCounted):

@@ -293,7 +293,9 @@ class AgentService:
                 self._saver.follow_stream(message.job)
             elif isinstance(message, RankStarted):
                 self._apply_effects(
-                    self._fence.handle_rank_start(message.is_started, read_clock_s(), message.time_s)
+                    self._fence.handle_rank_start(
+                        message.is_started, read_clock_s(), message.time_s, is_partial=message.is_partial
+                    )
                 )
             elif isinstance(message, RankOutputFailed):
                 self._apply_effects(self._fence.handle_rank_output_error(message.error, read_clock_s()))
@@ -414,11 +416,11 @@ class AgentService:
 
     def _prevent_late_start(self, containment: Containment) -> None:
         """An init that is stopped after its check of `start_by_s` would start the command later."""
-        is_stopped_and_empty = containment.is_stopped_and_empty
+        is_stopped_and_unused = containment.is_stopped_and_unused
         containment.receive_messages()
-        if is_stopped_and_empty and self._fence.is_starting_command:
+        if is_stopped_and_unused and self._fence.is_starting_command:
             containment.kill()
-            self._handle_init_messages([RankStarted(False)])
+            self._apply_effects(self._fence.handle_rank_start(False, read_clock_s()))
 
     def _send_run_command(self, command: AgentToInit) -> None:
         if isinstance(command, StartProcess):
@@ -463,6 +465,8 @@ class AgentService:
                     self._start_command(self._containment, effect)
                 case CloseContainment():
                     self._containment.send(effect)
+                    if self._grant is not None and not self._grant.queue_id and not self._fence.is_revoked:
+                        self._containment.send(CheckExits(read_clock_s()))
                     self._exit_timer = self._loop.call_later(
                         _FIRST_EXIT_SAMPLE_INTERVAL_S, self._sample_exit, self._containment, None
                     )

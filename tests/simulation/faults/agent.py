@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass, field
 from typing import cast
 
-from nodelease.agent.containment.channel import RankStarted
+from nodelease.agent.containment.channel import CheckExits, RankStarted
 from nodelease.agent.effects import (
     CloseContainment,
     DeleteOutcome,
@@ -127,7 +127,13 @@ class AgentProcess(Process):
             messages, containment.messages = containment.messages, []
             for message in self._launcher.fold_messages(messages):
                 if isinstance(message, RankStarted):
-                    self._apply_effects(self._fence.handle_rank_start(message.is_started, now_s))
+                    self._apply_effects(
+                        self._fence.handle_rank_start(
+                            message.is_started, now_s, message.time_s, is_partial=message.is_partial
+                        )
+                    )
+                elif isinstance(message, CheckExits):
+                    self._fence.record_exit_check(message.time_s)
                 else:
                     self._apply_effects(self._fence.handle_outcomes([message.outcome], now_s))
 
@@ -189,6 +195,8 @@ class AgentProcess(Process):
                 case _:
                     self._is_handoff_started |= isinstance(effect, SignalProcesses | CloseContainment)
                     node.containment.send(effect)
+                    if isinstance(effect, CloseContainment) and not node.containment.grant.queue_id:
+                        node.containment.send(CheckExits(self.machine.read_clock_s()))
                     self._site.on_step(self)
         if (timer_at_s := self._fence.get_timer()) < self._timer_at_s:
             self._timer_at_s = timer_at_s

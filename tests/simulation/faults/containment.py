@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
-from nodelease.agent.containment.channel import AttemptEnded, RankStarted
+from nodelease.agent.containment.channel import AttemptEnded, CheckExits, RankStarted
 from nodelease.agent.effects import (
     CloseContainment,
     KillAttempt,
@@ -27,9 +27,10 @@ from tests.simulation.faults.site import Site
 from tests.simulation.faults.step_server import StepServer
 
 MAX_START_DELAY_S = 0.2  # Of a step server, and of a rank until its MPI_Init.
+MAX_INIT_STALL_S = 30.0
 STEP_TASK_ID = 2
 
-InitCommand = StartProcess | KillAttempt | SignalProcesses | CloseContainment
+InitCommand = StartProcess | KillAttempt | SignalProcesses | CloseContainment | CheckExits
 Spool = dict[tuple[int, AttemptId], tuple[str, Outcome]]  # By epoch and attempt: (queue id, outcome).
 
 
@@ -46,7 +47,7 @@ class Containment:
         on_server_start: Callable[[ControlSocket, str], None],
     ) -> None:
         self.grant = grant
-        self.messages: list[AttemptEnded | RankStarted] = []
+        self.messages: list[AttemptEnded | RankStarted | CheckExits] = []
         self.is_empty = False  # Every process is dead, and none can start.
         self._site, self._loop, self.machine = site, site.loop, machine
         self._spool, self._on_message = spool, on_message
@@ -58,10 +59,14 @@ class Containment:
         self._step_numbers = itertools.count()
         self._is_closing = self._is_destroyed = False
         self._kill_at_s = math.inf
+        self._stalled_calls: list[Callable[[], None]] | None = None  # What the init does after its stall.
 
     def send(self, command: InitCommand) -> None:
         self._commands.append(command)
-        self._loop.call_later(self._loop.random.uniform(0, 0.003), self._apply_command)
+        if isinstance(command, StartProcess) and command.start_by_s is not None:
+            self._draw_stall()
+        delay_s = 0.003 if isinstance(command, CheckExits) else self._loop.random.uniform(0, 0.003)
+        self._loop.call_later(delay_s, partial(self._call_in_init, self._apply_command))
         if isinstance(command, CloseContainment):
             self._loop.call_later(CLOSE_TIMEOUT_S, self.destroy)
 
@@ -82,12 +87,40 @@ class Containment:
                 self._kill_process(execution, "lost")
             self._end_if_empty()
 
+    def _draw_stall(self) -> None:
+        def end_stall() -> None:
+            calls, self._stalled_calls = self._stalled_calls, None
+            for call in calls:
+                self._call_in_init(call)
+
+        if self._stalled_calls is None and self._loop.is_drawn(self._site.init_stall_probability):
+            self._stalled_calls, duration_s = [], self._loop.random.uniform(0, MAX_INIT_STALL_S)
+            self._site.checker.counts["init_stalls"] += 1
+            self._site.checker.runs.record_fault(self.machine.name, self._loop.now_s + duration_s)
+            self._loop.call_later(duration_s, end_stall)
+
+    def _call_in_init(self, call: Callable[[], None]) -> None:
+        if self._stalled_calls is None:
+            call()
+        else:
+            self._stalled_calls.append(call)
+
+    def _send_message(self, message: AttemptEnded | RankStarted | CheckExits) -> None:
+        def deliver_message() -> None:
+            if not self._is_destroyed:
+                self.messages.append(message)
+                self._on_message()
+
+        self._call_in_init(deliver_message)
+
     def _apply_command(self) -> None:
         command = self._commands.popleft()
         if self._is_destroyed or self.is_empty:
             return
         if isinstance(command, StartProcess):
             self._start_process(command)
+        elif isinstance(command, CheckExits):
+            self._send_message(command)
         elif isinstance(command, KillAttempt):
             if execution := self._executions.get(command.attempt_id):
                 self._kill_process(execution, command.kind)
@@ -103,10 +136,11 @@ class Containment:
             self._end_if_empty()
 
     def _start_process(self, start: StartProcess) -> None:
+        self._owner = start.command.environment.get("NODELEASE_OWNER", self._owner)
         if start.start_by_s is not None:
             is_in_time = self.machine.read_clock_s() <= start.start_by_s
-            self.messages.append(RankStarted(is_in_time))
-            self._on_message()
+            self._draw_stall()
+            self._send_message(RankStarted(is_in_time, self.machine.read_clock_s()))
             if not is_in_time:
                 return
         if start.run_command is not None:
@@ -133,8 +167,6 @@ class Containment:
     ) -> Execution:
         if is_auxiliary:
             command = Command(command.argv, environment={"NODELEASE_OWNER": self._owner})
-        else:
-            self._owner = command.environment["NODELEASE_OWNER"]
         execution = self._executions[attempt_id] = Execution(
             self.machine.name,
             self.grant.epoch,
@@ -218,8 +250,7 @@ class Containment:
             )
             if self.grant.queue_id:
                 self._spool[outcome.epoch, outcome.attempt_id] = (self.grant.queue_id, outcome)
-            self.messages.append(AttemptEnded(outcome))
-            self._on_message()
+            self._send_message(AttemptEnded(outcome))
         self._end_if_empty()
 
     def _end_if_empty(self) -> None:

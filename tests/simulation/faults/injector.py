@@ -52,6 +52,7 @@ class Injector:
             site.network.reset_probability = choose((0.0, 0.002, 0.02))
             site.network.duplicate_probability = choose((0.0, 0.05))
             site.slow_exit_probability = site.hook_failure_probability = choose((0.0, 0.1, 0.5))
+            site.init_stall_probability = site.slow_exit_probability / 2
         self._faults = self._random.sample(faults, self._random.randint(1, len(faults)))
         self._step_fault_probability = choose((0.0, 0.01, 0.04))
         site.on_step, site.network.on_fault = self._hit_step, site.checker.runs.record_fault
@@ -62,7 +63,7 @@ class Injector:
         self._loop.log("faults", "healed")
         self._faults = []
         self._step_fault_probability = site.slow_exit_probability = site.hook_failure_probability = 0.0
-        site.store.delay_probability = site.store.loss_probability = 0.0
+        site.store.delay_probability = site.store.loss_probability = site.init_stall_probability = 0.0
         network.delay_probability = network.reset_probability = network.duplicate_probability = 0.0
         for repair in list(self._repairs):
             self._run_repair(repair)

@@ -163,6 +163,10 @@ class RunChecker:
             exit_code = execution.exit_code if has_exit else None
             if rank.state == "exited" and exit_code != rank.exit_code:
                 raise ViolationError("true_result", f"{key} has {rank}, and its process {exit_code=}")
+            if rank.state == "not_started" and execution:
+                raise ViolationError("observed_state", f"{key} has {rank}, and {execution} has started")
+            if rank.state == "timed_out" and (not execution or execution.is_completed):
+                raise ViolationError("observed_state", f"{key} has {rank}, and its process is {execution!r}")
             if rank.state == "killed" and execution and execution.is_running:
                 raise ViolationError("proven_kill", f"{key} has {rank}, and {execution} is running")
             if (run.state, rank.state) == ("failed", "killed"):

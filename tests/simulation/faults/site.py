@@ -20,6 +20,7 @@ class Site:
     # Called around each commit with records and each effect on a containment, so that a fault can hit it.
     on_step: Callable[[Process], None] = lambda _: None
     slow_exit_probability: float = 0.0  # Of a process that outlives SIGKILL by seconds.
+    init_stall_probability: float = 0.0  # Of an init that stalls just before or after a rank's start.
     hook_failure_probability: float = 0.0
     departure_end_time_s: float = 0.0  # After it, no holder leaves by itself.
     wall_clock_errors_s: tuple[float, ...] = (0.0,)  # A replica draws one at each start.

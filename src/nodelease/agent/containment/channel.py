@@ -36,8 +36,9 @@ class CheckExits(Message):
 
 
 class RankStarted(Message):
-    is_started: bool  # False if `start_by_s` had passed.
+    is_started: bool  # False only with proof that the command has not been executed and never will be.
     time_s: float = -math.inf
+    is_partial: bool = False  # Of a node's ranks, some have started, and the others have missed `start_by_s`.
 
 
 class RankOutputFailed(Message):

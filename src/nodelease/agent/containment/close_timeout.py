@@ -12,12 +12,11 @@ from collections.abc import Iterator
 
 from nodelease.agent.containment.init import CLOSE_BATCH_S
 from nodelease.agent.containment.process_table import read_cpu_time_s, read_thread_states
-from nodelease.agent.ownership import CLOSE_TIMEOUT_S
+from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_CLOSE_EXTENSION_COUNT
 from nodelease.agent.teardown.child import open_tagged_process
 from nodelease.launch.output_filters import is_exiting
 from nodelease.linux import iterate_descendants, signal_pidfd
 
-MAX_CLOSE_EXTENSION_COUNT = 14  # A slow init gets `CLOSE_TIMEOUT_S` again at most this often.
 _MAX_KILL_CPU_TIME_S = 0.5  # An init that uses more before it kills its commands is busy, not starved.
 
 
@@ -26,25 +25,28 @@ def iterate_extensions(
 ) -> Iterator[float]:
     """Yield the seconds to wait before the next check. At the end, the caller kills the init."""
     for _ in range(max_count):
-        if _is_asleep(init_pid):
+        if is_asleep(init_pid):
             cpu_time_s = read_cpu_time_s(init_pid)
             yield 2 * CLOSE_BATCH_S  # An init that has outcomes to write sleeps for less than this.
             # Threads that pass the GIL to each other can all be asleep when their states are read.
-            if _is_asleep(init_pid) and read_cpu_time_s(init_pid) == cpu_time_s:
+            if is_asleep(init_pid) and read_cpu_time_s(init_pid) == cpu_time_s:
                 return
-        pids = list(iterate_descendants(init_pid))
         is_busy = read_cpu_time_s(init_pid) - first_cpu_time_s > _MAX_KILL_CPU_TIME_S
-        if is_busy and not all(map(is_exiting, pids)):
+        if is_busy and not all(map(is_exiting, iterate_descendants(init_pid))):
             return
-        for pid in pids:  # A parent comes first, so that it does not see the stop of its child.
-            if (pidfd := open_tagged_process(pid, daemon_tag)) is not None:
-                with contextlib.suppress(OSError):
-                    signal_pidfd(pidfd, signal.SIGSTOP)
-                os.close(pidfd)
+        stop_commands(init_pid, daemon_tag)
         yield CLOSE_TIMEOUT_S
 
 
-def _is_asleep(init_pid: int) -> bool:
+def stop_commands(init_pid: int, daemon_tag: int) -> None:
+    for pid in iterate_descendants(init_pid):  # A parent comes first, so that it sees no stop of its child.
+        if (pidfd := open_tagged_process(pid, daemon_tag)) is not None:
+            with contextlib.suppress(OSError):
+                signal_pidfd(pidfd, signal.SIGSTOP)
+            os.close(pidfd)
+
+
+def is_asleep(init_pid: int) -> bool:
     """An outcome also waits for the exit of what its task has left, such as a killed daemon."""
     if any(is_exiting(pid) and b"R" in read_thread_states(pid) for pid in iterate_descendants(init_pid)):
         return False

@@ -1,7 +1,6 @@
 """The agent's handle of one init. A containment serves one grant; only its keeper is reused."""
 
 import asyncio
-import math
 import socket
 from collections.abc import Callable, Iterator
 
@@ -13,10 +12,10 @@ from nodelease.agent.containment.channel import (
     InitToAgent,
     StrictModeEntered,
 )
-from nodelease.agent.containment.close_timeout import MAX_CLOSE_EXTENSION_COUNT, iterate_extensions
+from nodelease.agent.containment.close_timeout import iterate_extensions
 from nodelease.agent.containment.emptiness import is_namespace_empty
 from nodelease.agent.containment.keeper_handle import KeeperHandle
-from nodelease.agent.containment.process_table import is_stopped, read_cpu_time_s
+from nodelease.agent.containment.process_table import has_reaped_child, read_cpu_time_s, read_thread_states
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.effects import (
     CloseContainment,
@@ -25,12 +24,9 @@ from nodelease.agent.effects import (
     SignalProcesses,
     StartProcess,
 )
-from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_DEFERRAL_S
+from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_CLOSE_EXTENSION_COUNT, MAX_DEFERRAL_S
 from nodelease.agent.teardown.manager import TeardownManager
 from nodelease.linux import list_children
-from nodelease.protocol.clock import read_clock_s
-
-RESUME_LEAD_S = 1.5  # A stopped init gets this long to record exits before its kernel timer kills it.
 
 
 class Containment:
@@ -59,7 +55,6 @@ class Containment:
         self._channel: Channel | None = None  # Set while the init is ready.
         self._early_commands: list[AgentToInit] = []
         self._kill_times_s: tuple[float, float] | None = None
-        self._resume_timer: asyncio.TimerHandle | None = None
         self._settings = settings
         self._is_empty = asyncio.Event()
         self._is_closing = False
@@ -81,8 +76,10 @@ class Containment:
         return self._keeper is None or not self._keeper.unapplied_deadline_count
 
     @property
-    def is_stopped_and_empty(self) -> bool:
-        return is_stopped(self.init_pid) and not list_children(self.init_pid)
+    def is_stopped_and_unused(self) -> bool:
+        """Whether the kernel shows that the init is stopped, and has never had a child."""
+        pid = self.init_pid
+        return read_thread_states(pid) == {b"T"} and not list_children(pid) and not has_reaped_child(pid)
 
     def send(self, command: AgentToInit) -> None:
         self._teardown.submit_command(command)
@@ -125,18 +122,11 @@ class Containment:
         if self._channel is not None and self._keeper is not None:
             self._keeper.resume_init()  # Only the init can tell which attempts have already exited.
 
-    def set_kill_timer(self, kill_at_s: float, extension_end_s: float = -math.inf) -> None:
-        """A starved init is spared from `kill_at_s` until `extension_end_s`; see close_timeout.py."""
-        self._kill_times_s = (kill_at_s, max(kill_at_s, extension_end_s))
+    def set_kill_timer(self, kill_at_s: float, extension_end_s: float) -> None:
+        """The arguments are those of `InitTimer.set_deadlines`."""
+        self._kill_times_s = (kill_at_s, extension_end_s)
         if self._channel is not None and self._keeper is not None:
             self._keeper.set_deadline(*self._kill_times_s)
-            self._cancel_resume_timer()
-            delay_s = max(0.0, kill_at_s - RESUME_LEAD_S - read_clock_s())
-            self._resume_timer = self._loop.call_later(delay_s, self._keeper.resume_init)
-
-    def _cancel_resume_timer(self) -> None:
-        if self._resume_timer is not None:
-            self._resume_timer.cancel()
 
     def kill(self) -> None:
         """Destroy the containment and its keeper without the init's cooperation."""
@@ -207,7 +197,6 @@ class Containment:
             self.receive_messages()
         finally:
             self._channel = None
-            self._cancel_resume_timer()
             self._loop.remove_reader(keeper.fileno())
             self._loop.remove_reader(init_pidfd)
             self._loop.remove_reader(init_socket.fileno())

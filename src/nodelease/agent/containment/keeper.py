@@ -8,63 +8,24 @@ creates the next on request, which saves a fork and an exit of the agent's addre
 import contextlib
 import math
 import os
-import select
-import signal
 import socket
 import struct
-from collections.abc import Iterator
 from pathlib import Path
 
 from nodelease import linux
-from nodelease.agent.containment.close_timeout import iterate_extensions
 from nodelease.agent.containment.init import run_init
-from nodelease.agent.containment.process_table import read_cpu_time_s
+from nodelease.agent.containment.init_timer import InitTimer
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.forking import fork_detached_child, run_and_exit
 from nodelease.agent.process_tags import set_daemon_tag
-from nodelease.protocol.clock import read_clock_s
 
 # The agent sends deadlines, and the id of a new containment with the socket of its init. The keeper answers
 # the latter with the init's pid in decimal, or with an error message. It answers each deadline but the
 # first of a containment with `DEADLINE_APPLIED`.
 DEADLINE_APPLIED = b"\0"
 CONTAINMENT_ID_LENGTH = 16
-# The arguments of `_InitTimer.set_deadlines`, padded to more than `CONTAINMENT_ID_LENGTH`.
+# The arguments of `InitTimer.set_deadlines`, padded to more than `CONTAINMENT_ID_LENGTH`.
 DEADLINE_FORMAT = struct.Struct("ddx")
-_MAX_POLL_TIMEOUT_S = 3600.0
-
-
-class _InitTimer:
-    def __init__(self, daemon_tag: int) -> None:
-        self._daemon_tag = daemon_tag
-        self._kill_timer, self._resume_timer = linux.KillTimer(), linux.KillTimer(signal.SIGCONT)
-        self._check_at_s = math.inf
-        self._extensions: Iterator[float] | None = None
-
-    def set_deadlines(self, kill_at_s: float, max_kill_at_s: float) -> None:
-        """Only an init that `iterate_extensions` spares lives from `kill_at_s` until `max_kill_at_s`."""
-        self._kill_timer.set_deadline(max_kill_at_s)
-        self._extensions = None
-        self._schedule_check(kill_at_s if kill_at_s < max_kill_at_s else math.inf)
-
-    def wait_for_packet(self, agent_socket: socket.socket, init_pid: int) -> bool:
-        """Return False if the init must be killed."""
-        poller = select.poll()
-        poller.register(agent_socket, select.POLLIN)
-        while not poller.poll(1000 * min(max(self._check_at_s - read_clock_s(), 0), _MAX_POLL_TIMEOUT_S)):
-            if read_clock_s() >= self._check_at_s:
-                if self._extensions is None:
-                    self._extensions = iterate_extensions(
-                        init_pid, self._daemon_tag, read_cpu_time_s(init_pid)
-                    )
-                if (delay_s := next(self._extensions, None)) is None:
-                    return False
-                self._schedule_check(read_clock_s() + delay_s)
-        return True
-
-    def _schedule_check(self, check_at_s: float) -> None:
-        self._check_at_s = check_at_s
-        self._resume_timer.set_deadline(check_at_s)  # The keeper may be stopped together with the agent.
 
 
 def fork_keeper(settings: ContainmentSettings, agent_socket: socket.socket) -> int:
@@ -82,7 +43,7 @@ def _run_keeper(settings: ContainmentSettings, agent_pid: int, agent_socket: soc
         os.setsid()
     try:
         set_daemon_tag(settings.daemon_tag)
-        timer = _InitTimer(settings.daemon_tag)
+        timer = InitTimer(settings.daemon_tag)
         init_pid, init_socket, is_armed = 0, None, False
         while timer.wait_for_packet(agent_socket, init_pid):
             packet, descriptors, _, _ = socket.recv_fds(agent_socket, DEADLINE_FORMAT.size, 1)
@@ -100,7 +61,7 @@ def _run_keeper(settings: ContainmentSettings, agent_pid: int, agent_socket: soc
                 init_pid, init_socket = _fork_init(settings, agent_socket, descriptors[0], packet.decode())
                 is_armed = False
                 agent_socket.send(str(init_pid).encode())
-            else:
+            elif not timer.is_postponed:  # The commands are stopped, so no extension may be confirmed.
                 timer.set_deadlines(*DEADLINE_FORMAT.unpack(packet))
                 if init_socket is not None and not is_armed:
                     is_armed = True

@@ -80,9 +80,9 @@ class KeeperHandle:
             raise
         return init_socket, self._init_pidfd
 
-    def set_deadline(self, kill_at_s: float, max_kill_at_s: float) -> None:
+    def set_deadline(self, kill_at_s: float, extension_end_s: float) -> None:
         try:
-            self._socket.send(DEADLINE_FORMAT.pack(kill_at_s, max_kill_at_s), socket.MSG_NOSIGNAL)
+            self._socket.send(DEADLINE_FORMAT.pack(kill_at_s, extension_end_s), socket.MSG_NOSIGNAL)
         except BlockingIOError:
             self.kill()  # The keeper has been stopped for hundreds of updates.
         except ConnectionError:

@@ -26,7 +26,7 @@ from nodelease.linux import (
 )
 
 _READ_BYTES = 2**14
-_STAT_VIRTUAL_SIZE, _STAT_EXIT_CODE = 20, 49  # Indices among the fields after the name.
+_STAT_CHILD_FAULTS, _STAT_VIRTUAL_SIZE, _STAT_EXIT_CODE = 8, 20, 49  # Among the fields after the name.
 
 
 def send_signal(pid: int, signal_number: int) -> None:
@@ -70,6 +70,11 @@ def has_executed(proc_pid: int) -> bool:
     """Return whether the process has completed an execve since its fork."""
     fields = read_process_stat(str(proc_pid))
     return bool(fields) and not int(fields[STAT_FLAGS]) & PF_FORKNOEXEC
+
+
+def has_reaped_child(proc_pid: int) -> bool:
+    """The kernel adds a reaped child's page faults to its parent's record, and every program has some."""
+    return read_process_stat(str(proc_pid))[_STAT_CHILD_FAULTS : _STAT_CHILD_FAULTS + 1] != [b"0"]
 
 
 def read_exit_code(proc_pid: int) -> int | None:

@@ -121,5 +121,4 @@ class Starter:
         self._supervisor.report_start(attempt, is_started=True)
 
     def _miss_start(self, attempt: Attempt) -> None:
-        self._supervisor.report_start(attempt, is_started=False)
-        self._supervisor.kill_attempt(attempt, "lost")
+        self._supervisor.kill_attempt(attempt, "lost")  # It reports whether the command was executed.

@@ -144,9 +144,6 @@ class Supervisor:
         """`proc_pid` is that of the main process, if the caller knows it."""
         if self.collect_answer(attempt):
             return
-        if attempt.start_by_s is not None and self.has_executed(attempt):
-            self.report_start(attempt, is_started=True)
-        attempt.start_by_s = None
         for pidfd in list(attempt.awaited_pidfds):
             self.close_pidfd(pidfd)
         if attempt.is_awaiting_filters:
@@ -158,7 +155,9 @@ class Supervisor:
             else:
                 send_signal(attempt.pid, signal.SIGKILL)
             attempt.kill_kind = attempt.kill_kind or kind
-        elif attempt.is_starting and not attempt.pid:
+        if attempt.start_by_s is not None:  # Only after the SIGKILL is a missing exec final.
+            self.report_start(attempt, is_started=self.has_executed(attempt))
+        if attempt.is_starting and not attempt.pid:
             attempt.kill_kind, attempt.exit_code, attempt.is_starting = kind, None, False
             if attempt.spawn is not None:
                 attempt.spawn.is_abandoned = True

@@ -87,9 +87,9 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
     if report.exit_code is not None:
         record.exit_codes[index] = report.exit_code
         end_rank(ledger, run, node, "exited")
-    elif report.end_reason == "end_time":
-        end_rank(ledger, run, node, "timed_out" if report.is_started else "not_started")
-    elif report.end_reason == "start_missed":
+    elif report.end_reason == "end_time" and report.is_started:
+        end_rank(ledger, run, node, "timed_out")
+    elif report.end_reason == "start_missed":  # The only proof that nothing ran. Any other end is a loss.
         end_rank(ledger, run, node, "not_started")
     elif _must_stop(ledger, run):
         _advance_run(ledger, run)
