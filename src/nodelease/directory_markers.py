@@ -1,81 +1,69 @@
-"""Tells a shared directory from the empty mount point that a machine sees while it lacks the mount.
+"""Tells a shared directory from the mount point that a machine sees while it lacks the mount.
 
-Each scheduler replica creates `DIRECTORY/.schedulers/NAME` on whatever file system it sees there. A local
-disk gets at most the marker of its own machine's replica, so only the shared directory gets a majority.
+Both shared directories have the site's id in one file. Only a command writes it, never a daemon.
 """
 
-import contextlib
 import os
 from collections.abc import Sequence
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from nodelease.files import replace_synced_file, sync_path
+from nodelease.protocol.errors import InvalidInputError
 
-MARKER_DIRECTORY_NAME = ".schedulers"
-# It is in the store once a shared directory has had most markers, with one scheduler name per line.
-MARKED_SITE_KEY = "marked-site"
+if TYPE_CHECKING:  # Each node's copier imports this module.
+    from nodelease.config import SiteConfig
 
-
-def create_marker(directory: Path, scheduler_name: str, subdirectory: str = MARKER_DIRECTORY_NAME) -> None:
-    """Raise OSError if `directory` does not exist."""
-    if not (path := directory / subdirectory / scheduler_name).exists():
-        path.parent.mkdir(exist_ok=True)
-        path.touch()
-        sync_path(path.parent)
-        sync_path(directory)
+SITE_ID_NAME = ".site-id"
 
 
-def require_marker_directory(directory: Path) -> None:
-    """Raise OSError unless a scheduler has marked `directory`. It suffices on a machine without a replica."""
+def list_shared_directories(config: "SiteConfig") -> list[Path]:
+    return [Path(path) for path in (config.output_directory, config.archive_directory) if path]
+
+
+def write_site_id(directories: Sequence[Path]) -> str:
+    """Give each of `directories` the id that one of them has, or else a new one, and return it."""
     try:
-        os.stat(directory / MARKER_DIRECTORY_NAME)
-    except FileNotFoundError:
-        raise OSError(f"{directory} is not mounted: it lacks {MARKER_DIRECTORY_NAME}") from None
+        marked_directories = [directory for directory in directories if SITE_ID_NAME in os.listdir(directory)]
+        site_id = read_site_id(marked_directories) if marked_directories else os.urandom(16).hex()
+        for directory in directories:
+            if directory not in marked_directories:
+                replace_synced_file(directory / SITE_ID_NAME, f"{site_id}\n".encode())
+    except OSError as error:
+        raise InvalidInputError(f"cannot mark the shared directories: {error}") from None
+    return site_id
 
 
-def require_marker_majority(
-    directory: Path, scheduler_names: Sequence[str], subdirectory: str = MARKER_DIRECTORY_NAME
-) -> None:
-    """Raise OSError unless most of `scheduler_names` have marked `directory`."""
-    names: set[str] = set()
-    with contextlib.suppress(FileNotFoundError):
-        names.update(os.listdir(directory / subdirectory))
-    missing_names = [name for name in scheduler_names if name not in names]
-    if missing_names and 2 * len(missing_names) >= len(scheduler_names):
+def read_site_id(directories: Sequence[Path]) -> str:
+    """Raise OSError unless all of `directories` are mounted and belong to one site."""
+    for directory in directories:
+        require_mounted_directory(directory)
+    site_ids = {(directory / SITE_ID_NAME).read_text(errors="replace").strip() for directory in directories}
+    if len(site_ids) > 1:
         raise OSError(
-            f"{directory} is not mounted here or on most schedulers: "
-            f"{subdirectory} lacks {', '.join(missing_names)}"
+            f"{' and '.join(map(str, directories))} belong to different sites: their {SITE_ID_NAME} differ"
         )
+    return site_ids.pop()
 
 
-def require_shared_directory(directory: Path, scheduler_names: Sequence[str], *, is_marked: bool) -> None:
-    """Like `require_marker_majority`, but unless `is_marked`, accept the data of releases without markers."""
-    names = os.listdir(directory)
-    if is_marked or MARKER_DIRECTORY_NAME in names or all(name.startswith(".") for name in names):
-        require_marker_majority(directory, scheduler_names)
+def require_mounted_directory(directory: Path) -> None:
+    """Raise OSError unless `directory` has the site's id."""
+    try:
+        os.stat(directory / SITE_ID_NAME)
+    except FileNotFoundError:
+        raise OSError(
+            f"{directory} is not mounted: it lacks {SITE_ID_NAME}; if it is the shared directory, "
+            "run `nodelease site mark-directories`"
+        ) from None
 
 
-def has_stored_data(directory: Path) -> bool:
-    """Whether `directory` has more than markers, which a mount point does not."""
-    with os.scandir(directory) as entries:
-        return any(not entry.name.startswith(".") for entry in entries)
-
-
-def require_mounted_directory(directory: Path, scheduler_names: Sequence[str]) -> None:
-    """Raise OSError unless an absence in `directory` is real. Most schedulers may be of release 0.4.0."""
-    if not has_stored_data(directory):
-        require_marker_majority(directory, scheduler_names)
-
-
-def write_archive_file(
-    archive_directory: Path, name: str, data: bytes, scheduler_names: Sequence[str]
-) -> None:
+def write_archive_file(archive_directory: Path, name: str, data: bytes) -> None:
     """Return once the file is durable in the shared directory. `name` may have one subdirectory."""
-    require_marker_majority(archive_directory, scheduler_names)
+    require_mounted_directory(archive_directory)
     if (path := archive_directory / name).parent != archive_directory:
         path.parent.mkdir(mode=0o700, exist_ok=True)
         sync_path(archive_directory)
     replace_synced_file(path, data)
     # The mount may have been lost, and may also have returned, since the first check.
-    require_marker_majority(archive_directory, scheduler_names)
+    require_mounted_directory(archive_directory)
     path.stat()

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from nodelease.agent.containment.process_table import read_proc_file
 from nodelease.certificates import create_certificates
+from nodelease.directory_markers import write_site_id
 from nodelease.protocol.attempts import (
     AgentToPilot,
     Attach,
@@ -190,7 +191,8 @@ async def open_site(agent_user=CURRENT_USER):
             scheduler = [{{name = "s1", address = "{address}", http_address = "127.0.0.1:3"}}]
             """
         )
-        (directory / "output/.schedulers").mkdir(parents=True)
+        (directory / "output").mkdir()
+        write_site_id([directory / "output"])
         site.work_directory.mkdir()
         site.work_directory.chmod(0o777)
         directory.chmod(0o755)

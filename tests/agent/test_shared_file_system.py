@@ -101,7 +101,7 @@ def test_empty_mount_point_saves_neither_output_nor_a_result(tmp_path):
         async with open_site() as site:
             await site.start_daemon("-c", AGENT_SCRIPT, site.directory, CURRENT_USER)
             pilot = await site.grant_to_pilot(1)
-            (site.directory / "output/.schedulers").rmdir()
+            (site.directory / "output/.site-id").unlink()
             pilot.launch(1, "seq 10000")
             assert "is not mounted" in (await pilot.receive_outcome(1)).output_error
             assert not list((site.directory / "output").iterdir())

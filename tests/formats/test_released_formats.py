@@ -69,9 +69,13 @@ def client(stored_directory, patch_daemons, is_restored):
     client_config = state.client_config_path.read_text()
     state.client_config_path.write_text(re.sub(r'".*/tls/', '"tls/', client_config))
     if is_restored:
-        restore = ["store", "restore", stored_directory / "store.db", "--config", state.site_config_path]
-        restore += ["--name", "store1", "--data-dir", state.data_directory / "store1"]
-        subprocess.run([sys.executable, "-m", "nodelease", *restore], check=True)
+        restore = ["store", "restore", stored_directory / "store.db", "--generation", "1", "--name", "store1"]
+        restore += ["--data-dir", state.data_directory / "store1"]
+        for directory in (state.output_directory, state.archive_directory):
+            directory.mkdir(exist_ok=True)
+        for arguments in (["site", "mark-directories"], restore):
+            command = [sys.executable, "-m", "nodelease", *arguments, "--config", state.site_config_path]
+            subprocess.run(command, check=True)
     else:
         unpack_store(state, stored_directory / "store.db")
     # On any date, the cluster resumes an hour after the backup, within the walltimes of its pilots.

@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from nodelease.directory_markers import write_site_id
 from nodelease.pilot import views
 from nodelease.pilot.log.queue_log import MAX_PART_BYTES, QueueLog
 from nodelease.pilot.log.storage import SiteStorage
@@ -93,7 +94,7 @@ def test_snapshot_replaces_batches_and_purge_deletes_segments(run_with_client, t
         assert await read_outputs(queue) == outputs
         log, queue = await open_log(client, 2, archive_directory)
         if archive_name == "archive":
-            (segment_path,) = archive_directory.iterdir()
+            (segment_path,) = archive_directory.glob("[!.]*")
             segment_path.rename(tmp_path / "moved")
             with pytest.raises(NodeleaseError, match=segment_path.name):
                 await read_outputs(queue)
@@ -105,10 +106,11 @@ def test_snapshot_replaces_batches_and_purge_deletes_segments(run_with_client, t
         await log.write_batch(queue.take_records())
         await log.save_snapshot()
         assert sum(map(len, (await client.get_prefix(PREFIX)).values())) < 1000
-        assert not list((tmp_path / "archive").iterdir())
+        assert not list((tmp_path / "archive").glob("[!.]*"))
         _, queue = await open_log(client, 3, archive_directory)
         assert (await read_outputs(queue), queue.next_id, sum(queue.counts.values())) == ([], 6, 0)
 
     (tmp_path / "archive").mkdir()
+    write_site_id([tmp_path / "archive"])
     archive_directory = archive_name and tmp_path / archive_name
     run_with_client(check_log)

@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
-from nodelease.directory_markers import create_marker
+from nodelease.directory_markers import write_site_id
 from nodelease.functions import worker
 from nodelease.pilot import output, restored_output, views
 from nodelease.pilot.queue.records import Purged, Restored
@@ -37,7 +37,7 @@ def restore_tasks(output_directory, stream="stderr", **fields):
     pilot = SimpleNamespace(
         get_dispatcher=lambda: harness.dispatcher, wait_for_commit=AsyncMock(), wait_until=AsyncMock()
     )
-    config = SimpleNamespace(scheduler=[SimpleNamespace(name="s1")], output_directory=str(output_directory))
+    config = SimpleNamespace(output_directory=str(output_directory))
     return TaskService(config, pilot, None), harness.queue, paths
 
 
@@ -83,7 +83,7 @@ def test_missing_mount_is_no_loss(tmp_path):
     service, _, _ = restore_tasks(tmp_path / "output")
     (tmp_path / "output/tasks").rename(tmp_path / "hidden")
     assert count_incomplete_outputs(service) == 0
-    create_marker(tmp_path / "output", "s1")
+    write_site_id([tmp_path / "output"])
     assert count_incomplete_outputs(service) == 2
 
 

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from nodelease.agent import outcome_delivery
+from nodelease.directory_markers import write_site_id
 from nodelease.pilot.output import read_output
 from nodelease.pilot.queue.results import list_output_paths
 from nodelease.protocol.attempts import UNCOLLECTED_OUTPUT_ERROR, AttemptId, Outcome
@@ -84,5 +85,6 @@ def test_lost_attempt_names_its_output_files(tmp_path, has_agent_survived):
     (tmp_path / "tasks/queue").mkdir(parents=True)
     (tmp_path / "tasks/queue/1.1.stdout").write_text("saved")
     outcome = history[0].outcome
+    write_site_id([tmp_path])
     assert asyncio.run(read_output(outcome.stdout, 0, str(tmp_path))) == b"saved"
     assert UNCOLLECTED_OUTPUT_ERROR.encode() in asyncio.run(read_output(outcome.stderr, 0, str(tmp_path)))

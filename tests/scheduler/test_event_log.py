@@ -10,8 +10,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from nodelease.config import SchedulerReplica
-from nodelease.directory_markers import create_marker
+from nodelease.directory_markers import write_site_id
 from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
@@ -35,6 +34,8 @@ class LoggedCluster(Cluster):
     def __init__(self, monkeypatch, archive_directory):
         super().__init__(6, history_event_count=KEPT_EVENT_COUNT)
         self.config = replace(self.config, archive_directory=archive_directory and str(archive_directory))
+        if archive_directory and archive_directory.exists():
+            write_site_id([archive_directory])
         self.wall_offset_s = 0.0
         self.segment_values = {}  # The keys of the store that are no records.
         clock = types.SimpleNamespace(
@@ -101,6 +102,7 @@ def test_log_answers_for_every_time_while_the_ledger_stays_flat(monkeypatch, tmp
     cluster.run_workload(15)
     if archive_state == "repaired":
         directory.mkdir()
+        write_site_id([directory])
     asyncio.run(cluster.log.move_stored_segments())
     cluster.start_term()
     assert bool(cluster.segment_values) == (archive_state in ("unset", "missing"))
@@ -239,13 +241,12 @@ def test_unmounted_archive_gets_no_segment_and_hides_no_event(monkeypatch, tmp_p
         events = asyncio.run(cluster.log.list_events(after, 10_000, None))
         return sum(event.kind == "succeeded" for event in events)
 
-    (directory := tmp_path / "archive").mkdir()
-    cluster = LoggedCluster(monkeypatch, directory)
-    cluster.config = replace(cluster.config, scheduler=[SchedulerReplica("s1", "host:1", "host:2")])
+    cluster = LoggedCluster(monkeypatch, directory := tmp_path / "archive")
+    directory.mkdir()
     cluster.start_term()
     cluster.run_workload(5)
     assert (count_successes(0), list(directory.iterdir())) == (5, [])
-    create_marker(directory, "s1")
+    write_site_id([directory])
     asyncio.run(cluster.log.move_stored_segments())
     assert not cluster.segment_values
     sequence = cluster.scheduler.ledger.counters.sequence

@@ -10,8 +10,14 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from nodelease.config import Pool
+from nodelease.directory_markers import write_site_id
 from nodelease.integrations.slurm import commands, scripts
 from nodelease.protocol.errors import UnavailableError
+
+
+@pytest.fixture(autouse=True)
+def mark_output_directory(tmp_path):
+    write_site_id([tmp_path])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wrapper compares two wall clocks")
@@ -41,7 +47,7 @@ def test_hung_output_directory_does_not_block_the_listing_of_jobs(tmp_path, monk
 
 
 def test_file_system_that_is_only_slow_is_read_after_one_timeout(tmp_path, monkeypatch):
-    directories = scripts.ScriptDirectories(tmp_path)
+    directories = scripts.ScriptDirectories(tmp_path / "scripts")
     has_recovered = threading.Event()
     monkeypatch.setattr(scripts, "_list_names", lambda _: has_recovered.wait() and (time.sleep(1.1) or []))
     with pytest.raises(UnavailableError, match="does not answer"):

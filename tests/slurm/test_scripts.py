@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from nodelease.directory_markers import write_site_id
 from nodelease.integrations.slurm.requirements import compute_requirements, list_reserved_nodes
 from nodelease.integrations.slurm.scripts import BatchScript, ScriptDirectories
 from nodelease.protocol.errors import InvalidInputError
@@ -38,6 +39,7 @@ NODES = [
 
 @pytest.fixture
 def directories(tmp_path):
+    write_site_id([tmp_path])
     return ScriptDirectories(tmp_path / "scripts")
 
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from nodelease.certificates import create_certificates
 from nodelease.config import load_site_config
+from nodelease.directory_markers import write_site_id
 from nodelease.store.client import StoreClient
 from nodelease.store.process import create_etcd_command, find_member
 from nodelease.transport.tls import Identity
@@ -32,6 +33,8 @@ class StoreCluster:
         create_certificates(directory / "tls", {Identity("store", name): ["127.0.0.1"] for name in names})
         self._addresses = {name: (self._reserve_address(), self._reserve_address()) for name in names}
         self.write_config(names[:member_count])
+        (directory / "output").mkdir(exist_ok=True)
+        write_site_id([directory / "output"])
 
     def _reserve_address(self):
         """Keep a port from other tests. With SO_REUSEADDR, a member can still listen on it."""

@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from nodelease.directory_markers import MARKED_SITE_KEY, create_marker
+from nodelease.directory_markers import write_site_id
 from nodelease.pilot.log.queue_log import QueueLog, list_archived_files
 from nodelease.pilot.log.storage import SiteStorage
 from nodelease.pilot.queue.submissions import Conditions, submit_tasks
@@ -13,7 +13,6 @@ from nodelease.pilot.queue.validation import validate_submission
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.protocol.tasks import Submission
-from nodelease.scheduler.records import CHECKPOINT_KEY, EventRecord
 from nodelease.store.backup import create_site_backup, restore_backup
 from nodelease.store.credentials import find_credentials
 from nodelease.store.election import Election
@@ -22,13 +21,12 @@ from nodelease.store.writer import FencedError, acquire_writer
 from tests.pilot.harness import create_task
 
 
-def restore_members(store, source):
+def restore_members(store, source, generation=1):
     """Replace the data of all members, start them, and return the generations that were reported."""
     store.kill_members(*store.processes)
     generations = set()
     for name in store.names:
-        store.erase_disk(name)
-        result = store.run_command("restore", source, *store.get_member_options(name))
+        result = restore_member(store, name, source, generation)
         assert result.returncode == 0, result.stdout + result.stderr
         generations.add(json.loads(result.stdout)["generation"])
     store.start_members(*store.names)
@@ -44,7 +42,7 @@ async def test_each_restore_of_a_backup_is_a_new_generation(store, tmp_path):
         await client.put("key", b"after")
     assert backup_path.stat().st_mode & 0o077 == 0
     for expected_generation in (1, 2):
-        assert restore_members(store, backup_path) == {expected_generation}
+        assert restore_members(store, backup_path, expected_generation) == {expected_generation}
         await store.wait_for_members()
         async with store.create_client() as client:
             assert await client.get("key") == b"before"
@@ -86,14 +84,20 @@ async def test_restore_from_a_killed_member_includes_the_end_of_its_log(store):
         assert await client.get_prefix("key/") == expected
 
 
-async def test_a_new_member_does_not_reuse_a_generation(single_store, tmp_path):
-    backup_path, config = tmp_path / "store.db", single_store.config
-    single_store.run_command("backup", backup_path, "--config", single_store.config_path)
-    config = msgspec.structs.replace(config, output_directory=str(tmp_path))
-    (tmp_path / ".store-generations-v1").mkdir()
-    (tmp_path / ".store-generations-v1/replaced-member").write_text("4\n")
-    assert await restore_backup(config, "a", backup_path, tmp_path / "first") == 5
-    assert await restore_backup(config, "a", backup_path, tmp_path / "second") == 6
+async def test_restore_refuses_a_generation_that_another_restore_has_used(single_store, tmp_path):
+    config, paths = single_store.config, [tmp_path / "first.db", tmp_path / "second.db"]
+    async with single_store.create_client() as client:
+        for path in paths:
+            await client.put("key", path.name.encode())
+            await create_site_backup(config, client, path)
+    (tmp_path / "output/.store-generations-v1").mkdir()
+    (tmp_path / "output/.store-generations-v1/replaced-member").write_text("4\n")  # Of release 0.5.0.
+    with pytest.raises(InvalidInputError, match="generation=4 is not between 5"):
+        await restore_backup(config, "a", paths[0], tmp_path / "first", 4)
+    await restore_backup(config, "a", paths[0], tmp_path / "first", 5)
+    await restore_backup(config, "a", paths[0], tmp_path / "repeated", 5)
+    with pytest.raises(InvalidInputError, match="generation=5 is not between 6"):
+        await restore_backup(config, "a", paths[1], tmp_path / "second", 5)
 
 
 def test_restore_rejects_bad_input(single_store, tmp_path):
@@ -107,31 +111,28 @@ def test_restore_rejects_bad_input(single_store, tmp_path):
         assert result.returncode == 2
         assert expected_text in result.stdout
 
-    assert_rejected("contains store data", backup_path)
+    assert_rejected("contains store data", backup_path, "--generation=1")
     single_store.erase_disk("a")
-    assert_rejected("absent.db", tmp_path / "absent.db")
-    assert_rejected("damaged.db", damaged_path)
+    assert_rejected("--generation", backup_path)
+    assert_rejected("absent.db", tmp_path / "absent.db", "--generation=1")
+    assert_rejected("damaged.db", damaged_path, "--generation=1")
     assert_rejected("generation=0", backup_path, "--generation", "0")
     assert list((single_store.directory / "a").iterdir()) == []
 
 
-async def test_restore_refuses_an_unmounted_output_directory(single_store, tmp_path):
-    backup_path, config = tmp_path / "store.db", single_store.config
-    async with single_store.create_client() as client:
-        await Election(client, "first", 1.0).campaign()
-    single_store.run_command("backup", backup_path, "--config", single_store.config_path)
-    (output_directory := tmp_path / "output").mkdir()
-    create_marker(output_directory, "unused")
-    assert await restore_backup(config, "a", backup_path, tmp_path / "first") == 1
-    output_directory.rename(tmp_path / "unmounted")
-    output_directory.mkdir()
-    with pytest.raises(InvalidInputError, match="not mounted"):
-        await restore_backup(config, "a", backup_path, tmp_path / "second")
-    assert await restore_backup(config, "a", backup_path, tmp_path / "second", 2) == 2
+@pytest.mark.parametrize("name", ["output", "archive"])
+@pytest.mark.parametrize("entry", [None, "lost+found", ".schedulers/unused"])
+async def test_restore_refuses_a_mount_point(single_store, tmp_path, name, entry):
+    config = await create_archived_backup(single_store, tmp_path, "store.db")
+    (tmp_path / name).rename(tmp_path / "unmounted")
+    (tmp_path / name / (entry or "")).mkdir(parents=True)
+    with pytest.raises(InvalidInputError, match=f"{name} is not mounted"):
+        await restore_backup(config, "a", tmp_path / "store.db", tmp_path / "restored", 1)
+    assert not (tmp_path / "restored").exists() and not (tmp_path / "archive/segment").exists()
 
 
 async def test_backup_reports_an_unmounted_archive(single_store, tmp_path):
-    (tmp_path / "archive").mkdir()
+    (tmp_path / "archive/lost+found").mkdir(parents=True)
     config = msgspec.structs.replace(single_store.config, archive_directory=str(tmp_path / "archive"))
     async with single_store.create_client() as client:
         await Election(client, "first", 1.0).campaign()
@@ -140,74 +141,36 @@ async def test_backup_reports_an_unmounted_archive(single_store, tmp_path):
     assert (tmp_path / "store.db").exists()
 
 
-@pytest.mark.parametrize("key", [CHECKPOINT_KEY, "queues/p-a/segments/1/0", "queues/p-a/log/1"])
-async def test_backup_needs_no_marker_until_the_store_may_refer_to_the_archive(single_store, tmp_path, key):
-    (tmp_path / "archive").mkdir()
-    config = msgspec.structs.replace(single_store.config, archive_directory=str(tmp_path / "archive"))
-    async with single_store.create_client() as client:
-        await Election(client, "first", 1.0).campaign()
-        await client.put(CHECKPOINT_KEY, b"history")
-        await client.put(EventRecord(2, 0.0, "queued").key, b"event")  # Its job has sequence number 1.
-        await create_site_backup(config, client, tmp_path / "first.db")
-        await client.put(key, b"\x01")
-        with pytest.raises(NodeleaseError, match=r"incomplete.*not mounted"):
-            await create_site_backup(config, client, tmp_path / "second.db")
-
-
 def test_status_fails_while_a_member_is_unreachable(store):
     store.kill_members("c")
     asyncio.run(store.wait_for_members("a", "b"))
     assert store.run_command("status", "--config", store.config_path).returncode == 1
 
 
-def restore_member(store, name, backup_path, *options):
+def restore_member(store, name, backup_path, generation=1):
     store.erase_disk(name)
-    result = store.run_command("restore", backup_path, *options, *store.get_member_options(name))
-    return json.loads(result.stdout)["generation"]
+    options = [f"--generation={generation}", *store.get_member_options(name)]
+    return store.run_command("restore", backup_path, *options)
 
 
-async def test_members_share_a_generation_after_an_incomplete_restore_has_started(store, tmp_path):
-    backup_path, (first, *others) = tmp_path / "store.db", store.names
+async def test_started_generation_is_refused_and_a_late_member_copies_the_others(store, tmp_path):
+    backup_path, (late_name, *names) = tmp_path / "store.db", store.names
+    async with store.create_client() as client:
+        await client.put("key", b"before")
     store.run_command("backup", backup_path, "--config", store.config_path)
     store.kill_members(*store.names)
-    assert [restore_member(store, name, backup_path) for name in others] == [1, 1]
-    store.start_members(*others)
-    await wait_for_gate(store, others)
-    assert restore_members(store, backup_path) == {2}
-    await store.wait_for_members()
-
-    store.kill_members(*store.names)
-    assert [restore_member(store, name, backup_path) for name in others] == [3, 3]
-    store.start_members(*others)
-    await wait_for_gate(store, others)
-    assert restore_member(store, first, backup_path) == 3  # It joins the members that run.
-    store.start_members(first)
-    await store.wait_for_members()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for the first member of a restore")
-async def test_member_joins_a_restore_whose_other_members_have_started_and_stopped(store, tmp_path):
-    backup_path, (first, *others) = tmp_path / "store.db", store.names
-    generations = await restore_start_and_stop(store, others, backup_path)
-    assert [*generations, restore_member(store, first, backup_path)] == [1, 1, 1]
-
-
-async def test_member_with_an_explicit_generation_joins_stopped_members(store, tmp_path):
-    backup_path, (first, *others) = tmp_path / "store.db", store.names
-    assert await restore_start_and_stop(store, others, backup_path) == [1, 1]
-    assert restore_member(store, first, backup_path, "--generation=1") == 1
-    store.start_members(*store.names)
-    await store.wait_for_members()
-
-
-async def restore_start_and_stop(store, names, backup_path):
-    store.run_command("backup", backup_path, "--config", store.config_path)
-    store.kill_members(*store.names)
-    generations = [restore_member(store, name, backup_path) for name in names]
+    assert [restore_member(store, name, backup_path).returncode for name in names] == [0, 0]
     store.start_members(*names)
     await wait_for_gate(store, names)
     store.kill_members(*names)
-    return generations
+    result = restore_member(store, late_name, backup_path)
+    assert result.returncode == 2 and "generation=1 has already started" in result.stdout
+    store.start_members(*store.names)
+    await store.wait_for_members()
+    async with store.create_client(late_name) as client:
+        assert (await client.get("key"), await client.get("store/generation")) == (b"before", b"1")
+    assert restore_members(store, backup_path, 2) == {2}
+    await store.wait_for_members()
 
 
 async def wait_for_gate(store, names):
@@ -220,29 +183,25 @@ async def wait_for_gate(store, names):
 def test_restored_member_does_not_start_without_its_record(store, tmp_path):
     store.run_command("backup", tmp_path / "store.db", "--config", store.config_path)
     store.kill_members("a")
-    store.erase_disk("a")
-    store.run_command("restore", tmp_path / "store.db", *store.get_member_options("a"))
+    restore_member(store, "a", tmp_path / "store.db")
     Path(store.config.output_directory, ".store-generations-v1").rename(tmp_path / "unmounted")
     result = store.run_command("run", *store.get_member_options("a"))
     assert result.returncode == 2
     assert "cannot record the first start" in result.stdout + result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="it looks like an empty mount point")
-async def test_restore_accepts_an_unmarked_archive_that_a_purge_has_emptied(single_store, tmp_path):
-    single_store.run_command("backup", tmp_path / "store.db", "--config", single_store.config_path)
-    for name in ("archive", "store.db.archive"):
-        (tmp_path / name).mkdir()
-    (tmp_path / "store.db.archive/segment").write_bytes(b"tasks")
-    config = msgspec.structs.replace(single_store.config, archive_directory=str(tmp_path / "archive"))
-    await restore_backup(config, "a", tmp_path / "store.db", tmp_path / "restored")
+async def test_restore_fills_a_new_archive_that_the_administrator_has_marked(single_store, tmp_path):
+    config = await create_archived_backup(single_store, tmp_path, "store.db")
+    (tmp_path / "archive/.site-id").unlink()
+    write_site_id([tmp_path / "output", tmp_path / "archive"])
+    await restore_backup(config, "a", tmp_path / "store.db", tmp_path / "restored", 1)
     assert (tmp_path / "archive/segment").read_bytes() == b"tasks"
 
 
 async def create_archived_backup(single_store, tmp_path, *names):
     """Write a backup to each of `names`, delete the archive's only file, and return the configuration."""
     (archive_directory := tmp_path / "archive").mkdir()
-    create_marker(archive_directory, "unused")
+    write_site_id([tmp_path / "output", archive_directory])
     (archive_directory / "segment").write_bytes(b"tasks")
     config = msgspec.structs.replace(single_store.config, archive_directory=str(archive_directory))
     async with single_store.create_client() as client:
@@ -270,7 +229,7 @@ async def test_backup_inside_the_archive_copies_no_backup(single_store, tmp_path
 async def test_restore_refuses_a_backup_whose_archived_files_are_nowhere(single_store, tmp_path, remedy):
     config = await create_archived_backup(single_store, tmp_path)
     async with single_store.create_client() as client:
-        log = QueueLog(await SiteStorage.open(client, "p-a", 1, config.archive_directory, ["unused"]), "p-a")
+        log = QueueLog(await SiteStorage.open(client, "p-a", 1, config.archive_directory), "p-a")
         queue = await log.recover_queue()
         submission = await validate_submission(Submission(key="key", tasks=[create_task(1)]), queue.source)
         await submit_tasks(queue, submission, Conditions())
@@ -288,25 +247,7 @@ async def test_restore_refuses_a_backup_whose_archived_files_are_nowhere(single_
         (tmp_path / "store.db.archive" / segment_path.name).rename(segment_path)
     else:
         (tmp_path / "moved.db.archive").mkdir()
-    assert await restore_backup(*arguments, list_queue_files=list_archived_files) == 1
-
-
-async def test_marked_site_takes_no_nonempty_mount_point_for_a_shared_directory(single_store, tmp_path):
-    async with single_store.create_client() as client:
-        await client.put(MARKED_SITE_KEY, b"1")
-        config = await create_archived_backup(single_store, tmp_path, "store.db")
-        (tmp_path / "archive").rename(tmp_path / "unmounted")
-        for directory in (config.archive_directory, config.output_directory):
-            Path(directory, "lost+found").mkdir(parents=True)
-        with pytest.raises(NodeleaseError, match=r"incomplete.*not mounted"):
-            await create_site_backup(config, client, tmp_path / "second.db")
-    arguments = (config, "a", tmp_path / "store.db", tmp_path / "restored")
-    with pytest.raises(InvalidInputError, match="output is not mounted"):
-        await restore_backup(*arguments)
-    with pytest.raises(InvalidInputError, match="archive is not mounted"):
-        await restore_backup(*arguments, 1)
-    (tmp_path / "archive/segment").write_bytes(b"tasks")  # The copy replaces a lost archive.
-    assert await restore_backup(*arguments, 1) == 1
+    await restore_backup(*arguments, list_queue_files=list_archived_files)
 
 
 async def test_repeated_backup_deletes_only_the_files_of_deleted_queues(single_store, tmp_path):

@@ -1,4 +1,4 @@
-"""`nodelease site`: the certificate authorities of a site, and its daemons' certificates."""
+"""`nodelease site`: the certificate authorities of a site, its daemons' certificates, and its id."""
 
 import contextlib
 from collections.abc import Iterator
@@ -10,6 +10,7 @@ import typer
 from nodelease.cli.common import SiteConfigOption, print_result
 from nodelease.config import load_site_config
 from nodelease.deployment.authorities import DaemonKind, RotationStage, SiteDirectory, create_site
+from nodelease.directory_markers import list_shared_directories, write_site_id
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.host_lists import expand_host_list, format_host_list
 
@@ -28,6 +29,17 @@ def initialize_site(config_path: SiteConfigOption, directory: DirectoryOption) -
     """
     with _convert_file_errors(directory):
         _print_bundles(directory, create_site(config_path, directory))
+
+
+@app.command("mark-directories")
+def mark_directories(config_path: SiteConfigOption) -> None:
+    """Write the site's id into output_directory and archive_directory, which must be mounted here.
+
+    Daemons and restores use only a directory that has it. A repeated call keeps the id.
+    """
+    directories = list_shared_directories(load_site_config(config_path))
+    site_id = write_site_id(directories)
+    print_result({"site_id": site_id}, f"Site {site_id} is marked in {' and '.join(map(str, directories))}.")
 
 
 @app.command("enrol")

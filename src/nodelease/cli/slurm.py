@@ -58,8 +58,7 @@ def run_bridge_daemon(
             f"--config={config_path} has no [pool] table; add `partition` and `max_nodes`"
         )
     configure_logging()
-    scheduler_names = [replica.name for replica in config.scheduler]
-    system = SlurmSystem(config.pool, config_path, Path(config.output_directory), scheduler_names)
+    system = SlurmSystem(config.pool, config_path, Path(config.output_directory))
     system.prepare_submissions()
     with Client(client_config_path) as client:
         run_bridge(client, system, config.pool, config.timeouts.outage_limit_s, config.policy.max_loan_s)

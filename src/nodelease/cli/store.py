@@ -73,19 +73,19 @@ def restore_store(
     name: NameOption,
     data_directory: DataDirectoryOption,
     generation: Annotated[
-        int | None, typer.Option(metavar="N", help="The new generation. Default: the next unused one.")
-    ] = None,
+        int, typer.Option(metavar="N", help="The same on every member, and higher than any before, from 1.")
+    ],
 ) -> None:
     """Create a member's data from a backup, as a new generation. Run it for every member."""
     from nodelease.pilot.log.queue_log import list_archived_files  # `store run` does not need it.
 
     config = load_site_config(config_path)
-    generation = asyncio.run(
+    asyncio.run(
         restore_backup(config, name, source, data_directory, generation, list_queue_files=list_archived_files)
     )
     print_result(
         {"name": name, "generation": generation},
-        f"Restored {name} as generation {generation}. Restore the same source on the other members.",
+        f"Restored {name} as generation {generation}. Restore the other members with the same arguments.",
     )
 
 

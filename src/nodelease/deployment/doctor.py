@@ -34,7 +34,7 @@ from nodelease.certificates import (
     read_expiry,
 )
 from nodelease.config import BaseHook, SchedulerReplica, SiteConfig, StoreMember
-from nodelease.directory_markers import has_stored_data, require_marker_majority
+from nodelease.directory_markers import list_shared_directories, read_site_id, require_mounted_directory
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.identifiers import split_address
 from nodelease.store.binary import find_restore_program
@@ -130,12 +130,11 @@ def _check_directory(key: str, path: str, config: SiteConfig) -> Finding:
     if owner_id != os.geteuid():
         return Finding(key, "error", f"a new file has {owner_id=}; export it with no_root_squash")
     try:
-        require_marker_majority(Path(path), [replica.name for replica in config.scheduler])
+        require_mounted_directory(Path(path))
+        if key == "archive_directory":
+            read_site_id(list_shared_directories(config))
     except OSError as error:
-        if has_stored_data(Path(path)):
-            detail = f"{path} is writable, but most schedulers have not marked it; upgrade and start them"
-            return Finding(key, "warning", detail)
-        return Finding(key, "error", f"{error}; only a scheduler after release 0.4.0 creates its marker")
+        return Finding(key, "error", str(error))
     return Finding(key, "ok", f"{path} is writable")
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from nodelease.directory_markers import MARKER_DIRECTORY_NAME
+from nodelease.directory_markers import SITE_ID_NAME, write_site_id
 from nodelease.files import replace_synced_file
 from nodelease.local.processes import ProcessId, find_status, read_variable
 from nodelease.local.topology import Topology
@@ -63,12 +63,13 @@ class StateDirectory:
         ]
 
     def create_subdirectories(self) -> None:
-        """A shared directory that this creates is no mount point, whatever /etc/fstab lists above it."""
+        """Mark the shared directories once, and later only a new one: an existing one may lack its mount."""
+        is_marked = (self.data_directory / SITE_ID_NAME).exists()
+        shared_directories = (self.output_directory, self.archive_directory)
+        unmarked_directories = [path for path in shared_directories if not (is_marked and path.exists())]
         for directory in self.subdirectories:
-            is_new = not directory.exists()
             directory.mkdir(mode=0o700, exist_ok=True)
-            if is_new and directory in (self.output_directory, self.archive_directory):
-                (directory / MARKER_DIRECTORY_NAME).mkdir(exist_ok=True)
+        write_site_id([*unmarked_directories, self.data_directory])
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:

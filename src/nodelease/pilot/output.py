@@ -5,7 +5,6 @@ import contextlib
 import logging
 import os
 import sys
-from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 
@@ -23,9 +22,7 @@ _logger = logging.getLogger(__name__)
 _file_calls = FileCallPool(THREAD_COUNT)
 
 
-async def read_output(
-    output: Output | None, offset: int, output_directory: str, scheduler_names: Sequence[str] = ()
-) -> bytes:
+async def read_output(output: Output | None, offset: int, output_directory: str) -> bytes:
     """Return the next chunk of `output` from `offset`, or no bytes at its end."""
     if output is None:
         return b""
@@ -37,9 +34,7 @@ async def read_output(
         return await _file_calls.run_call(partial(read_output_file, path, offset, MAX_CHUNK_BYTES, notice))
     except OSError as error:
         if isinstance(error, FileNotFoundError) and notice:
-            await _file_calls.run_call(
-                partial(_require_mount, output_directory, scheduler_names, f"read {output.path}")
-            )
+            await _file_calls.run_call(partial(_require_mount, output_directory, f"read {output.path}"))
             return notice[offset:]
         is_deleted = isinstance(error, FileNotFoundError) and await _file_calls.run_call(path.parent.is_dir)
         error_type = NotFoundError if is_deleted else NodeleaseError
@@ -58,7 +53,7 @@ async def explain_unreadable_output(outcome: Outcome, output_directory: str) -> 
     return None
 
 
-async def list_output_names(path: str, output_directory: str, scheduler_names: Sequence[str]) -> set[str]:
+async def list_output_names(path: str, output_directory: str) -> set[str]:
     """Return the file names in the directory of the output file `path`."""
     directory = _locate_file(path, output_directory).parent
 
@@ -66,7 +61,7 @@ async def list_output_names(path: str, output_directory: str, scheduler_names: S
         try:
             return set(os.listdir(directory))
         except FileNotFoundError:
-            _require_mount(output_directory, scheduler_names, f"list {directory}")
+            _require_mount(output_directory, f"list {directory}")
             return set()
         except OSError as error:
             raise NodeleaseError(f"cannot list {directory}: {error.strerror}") from None
@@ -74,7 +69,7 @@ async def list_output_names(path: str, output_directory: str, scheduler_names: S
     return await _file_calls.run_call(list_names)
 
 
-async def delete_outputs(paths: list[str], output_directory: str, scheduler_names: Sequence[str]) -> None:
+async def delete_outputs(paths: list[str], output_directory: str) -> None:
     """Delete output files. Those that this account may not delete are left, with a warning."""
 
     def delete_files() -> None:
@@ -83,7 +78,7 @@ async def delete_outputs(paths: list[str], output_directory: str, scheduler_name
             try:
                 delete_output_file(_locate_file(path, output_directory))
             except FileNotFoundError:
-                _require_mount(output_directory, scheduler_names, f"delete {path}")
+                _require_mount(output_directory, f"delete {path}")
             except (OSError, NodeleaseError) as error:
                 errors.append(f"{path}: {error}")
         if errors:
@@ -92,9 +87,9 @@ async def delete_outputs(paths: list[str], output_directory: str, scheduler_name
     await _file_calls.run_call(delete_files)
 
 
-def _require_mount(output_directory: str, scheduler_names: Sequence[str], action: str) -> None:
+def _require_mount(output_directory: str, action: str) -> None:
     try:
-        require_mounted_directory(Path(output_directory), scheduler_names)
+        require_mounted_directory(Path(output_directory))
     except OSError as error:
         raise NodeleaseError(f"the pilot's service host cannot {action}: {error}") from None
 

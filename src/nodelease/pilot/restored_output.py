@@ -6,7 +6,6 @@ The result is not stored, so each incarnation scans once, at its first call that
 import asyncio
 import logging
 import os
-from collections.abc import Sequence
 
 from nodelease.pilot import views
 from nodelease.pilot.output import list_output_names
@@ -25,8 +24,8 @@ _logger = logging.getLogger(__name__)
 class MissingOutputScanner:
     """Fills `TaskQueue.missing_output_ids`."""
 
-    def __init__(self, output_directory: str, scheduler_names: Sequence[str]) -> None:
-        self._output_directory, self._scheduler_names = output_directory, scheduler_names
+    def __init__(self, output_directory: str) -> None:
+        self._output_directory = output_directory
         self._scan: asyncio.Task[None] | None = None
         self._pending_buckets: list[int] = []
         self._deadline_s = 0.0
@@ -57,7 +56,7 @@ class MissingOutputScanner:
                         directory, name = os.path.split(path)
                         if directory not in names_by_directory:
                             names_by_directory[directory] = await list_output_names(
-                                path, self._output_directory, self._scheduler_names
+                                path, self._output_directory
                             )
                         if name not in names_by_directory[directory] and queue.get_state(task_id):
                             queue.missing_output_ids.add(task_id)

@@ -215,7 +215,6 @@ class PilotService(PilotDriver):
             allocation.queue_id,
             self._incarnation,
             self._config.archive_directory,
-            [replica.name for replica in self._config.scheduler],
         )
         log = QueueLog(storage, allocation.queue_id)
         try:

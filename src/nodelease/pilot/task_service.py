@@ -44,9 +44,8 @@ class TaskService:
         self._config = config
         self._service = service
         self._store_client = store_client
-        self._scheduler_names = [replica.name for replica in config.scheduler]
         self._reference_lock = asyncio.Lock()  # For submissions whose entries have `key` or `after`.
-        self._output_scanner = MissingOutputScanner(config.output_directory, self._scheduler_names)
+        self._output_scanner = MissingOutputScanner(config.output_directory)
 
     async def wait_for_user(self) -> str:
         """Return the user who owns the queue, once it is recovered."""
@@ -242,11 +241,11 @@ class TaskService:
                 f"{task_id=} has no $attempt; its ended attempts are {attempts}", attempt=attempt
             )
         output = outcomes[-1].stdout if stream == "stdout" else outcomes[-1].stderr
-        return await read_output(output, offset, self._config.output_directory, self._scheduler_names)
+        return await read_output(output, offset, self._config.output_directory)
 
     async def _delete_outputs(self, paths: list[str]) -> None:
         await self._service.wait_for_commit()  # Of the results that name the files.
-        await delete_outputs(paths, self._config.output_directory, self._scheduler_names)
+        await delete_outputs(paths, self._config.output_directory)
 
     async def _read_conditions(self, shapes: dict[Shape, int]) -> submissions.Conditions:
         """A task is too large only by sizes from after this call began: a node may just have registered."""

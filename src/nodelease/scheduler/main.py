@@ -18,7 +18,6 @@ from nodelease.scheduler.api.health import Health
 from nodelease.scheduler.api.leader_relay import LeaderRelay
 from nodelease.scheduler.api.metrics import Metrics
 from nodelease.scheduler.api.routes import SchedulerRoutes
-from nodelease.scheduler.service.directory_marking import MarkerWriter
 from nodelease.scheduler.service.garbage_collection import run_collections
 from nodelease.scheduler.service.liveness.process import supervise_heartbeat_process
 from nodelease.scheduler.service.replica import Replica
@@ -80,13 +79,6 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
                 accept_connections(http_socket, http_context, http_server, pool, CLIENT_PRIORITY)
             )
             group.create_task(run_collections(lambda: replica.election.leader_name == replica.name))
-            scheduler_names = [each.name for each in config.scheduler]
-            for directory in filter(None, (config.output_directory, config.archive_directory)):
-                is_replaceable = directory != config.archive_directory
-                writer = MarkerWriter(
-                    directory, settings.name, scheduler_names, is_replaceable=is_replaceable
-                )
-                group.create_task(writer.run(client))
             group.create_task(revocations.run(authenticator))
             group.create_task(health.run())
             group.create_task(metrics.run())

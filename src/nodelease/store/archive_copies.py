@@ -11,28 +11,10 @@ from nodelease.files import sync_path
 from nodelease.store.client import StoreClient, get_prefix_range
 
 _COPY_SUFFIX = ".archive"
-_CHECKPOINT_KEY = b"history/checkpoint"
-_SEGMENT_KEY_PATTERN = re.compile(rb"queues/[^/]+/segments/")
-_LOG_KEY_PATTERN = re.compile(rb"queues/([^/]+)/log/")  # The first byte of its value is the format version.
+_LOG_KEY_PATTERN = re.compile(rb"queues/([^/]+)/log/")
 
 # Takes a reader of key prefixes and a queue id, and returns the names of that queue's archived files.
 QueueFileLister = Callable[[Callable[[str], Awaitable[dict[str, bytes]]], str], Awaitable[list[str]]]
-
-
-async def is_archive_unused(client: StoreClient) -> bool:
-    """Return whether the ledger still has its first event, and no queue has a snapshot.
-
-    Each event segment rewrites the checkpoint. Only a snapshot, or a log of format 1, refers to files.
-    """
-    checkpoint = await client.get_entry(_CHECKPOINT_KEY)
-    if checkpoint is None or checkpoint.version != 1:
-        return False
-    async for _, page in client.iterate_pages(*get_prefix_range("queues/")):
-        for entry in page.kvs:
-            is_version1 = _LOG_KEY_PATTERN.match(entry.key) and entry.value.startswith(b"\x01")
-            if is_version1 or _SEGMENT_KEY_PATTERN.match(entry.key):
-                return False
-    return True
 
 
 async def _list_queue_ids(client: StoreClient) -> set[str]:
@@ -63,7 +45,7 @@ def get_archive_copy_path(backup_path: Path) -> Path:
 def copy_missing_files(source: Path, destination: Path) -> list[str]:
     """Copy the archive's immutable files, and return the names of those that were deleted meanwhile.
 
-    Markers and temporary files, whose names start with a dot, are left out, as are backups and their copies.
+    The site's id and temporary files, whose names start with a dot, are left out, as are backups.
     """
     deleted_names = []
     destination.mkdir(mode=0o700, exist_ok=True)

@@ -8,7 +8,7 @@ import shutil
 import socket
 import subprocess
 import tempfile
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO
 
@@ -17,22 +17,20 @@ from aetcd import rpc
 from msgspec import Struct
 
 from nodelease.config import SiteConfig, StoreMember
-from nodelease.directory_markers import MARKED_SITE_KEY, require_marker_majority, require_shared_directory
+from nodelease.directory_markers import list_shared_directories, read_site_id, require_mounted_directory
 from nodelease.files import sync_path
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
-from nodelease.protocol.identifiers import GENERATION_SHIFT, split_address
 from nodelease.protocol.tokens import REVOCATION_DIRECTORY_NAME, TOKEN_PREFIX
 from nodelease.store.archive_copies import (
     QueueFileLister,
     copy_missing_files,
     get_archive_copy_path,
-    is_archive_unused,
     list_deleted_queue_files,
     list_referenced_files,
 )
 from nodelease.store.binary import find_restore_program
 from nodelease.store.client import CALL_TIMEOUT_S, StoreClient, get_first_entry
-from nodelease.store.election import LEADER_KEY
+from nodelease.store.generations import get_record_path, record_restore, require_unused_generation
 from nodelease.store.integrity import list_differing_members
 from nodelease.store.maintenance import clear_space_alarms
 from nodelease.store.process import (
@@ -45,13 +43,11 @@ from nodelease.store.process import (
     lock_data_directory,
     run_child_etcd,
 )
-from nodelease.store.restore_starts import PENDING_FILE_NAME, get_unstarted_path, has_started_member
 from nodelease.store.versions import read_etcd_version, record_data_version
 from nodelease.store.wal import commit_logged_entries, read_disk_state
 from nodelease.store.writer import GENERATION_KEY, decode_generation
 from nodelease.transport.endpoints import resolve_address
 
-MAX_GENERATION = (1 << 53 - GENERATION_SHIFT) - 1
 SNAPSHOT_TIMEOUT_S = 3600.0
 START_TIMEOUT_S = 300.0
 
@@ -65,18 +61,15 @@ class Backup(Struct, frozen=True):
 
 async def create_site_backup(config: SiteConfig, client: StoreClient, path: Path) -> Backup:
     """Write a snapshot, and copy the archive's files that it refers to."""
-    if config.archive_directory is None or await client.get_entry(LEADER_KEY) is None:
-        return await create_backup(client, path)  # Only a cluster that has had a leader has an archive.
+    if config.archive_directory is None:
+        return await create_backup(client, path)
     archive_directory = Path(config.archive_directory)
-    is_marked = await client.get(MARKED_SITE_KEY) is not None
     errors: list[str] = []
 
     def copy_archive() -> None:
         errors.clear()
         try:
-            require_shared_directory(
-                archive_directory, [each.name for each in config.scheduler], is_marked=is_marked
-            )
+            require_mounted_directory(archive_directory)
             path.parent.mkdir(parents=True, exist_ok=True)
             if names := copy_missing_files(archive_directory, get_archive_copy_path(path)):
                 errors.append(f"a purge has deleted {names[0]} meanwhile")
@@ -89,13 +82,10 @@ async def create_site_backup(config: SiteConfig, client: StoreClient, path: Path
             "repeat the backup as root on a machine that mounts that directory"
         )
 
-    async def check_replacement() -> None:
-        if errors and was_unused and await is_archive_unused(client):
-            errors.clear()
+    def check_replacement() -> None:
         if errors and path.exists():
             raise create_copy_error(f"kept the previous {path}, because the new backup's")
 
-    was_unused = await is_archive_unused(client)  # Schedulers of release 0.4.0 mark no empty directory.
     obsolete_paths = await list_deleted_queue_files(client, archive_directory, get_archive_copy_path(path))
     for _ in range(2):  # The second pass is short, so it ends just before the snapshot begins.
         await asyncio.to_thread(copy_archive)
@@ -111,7 +101,7 @@ async def create_backup(
     client: StoreClient,
     path: Path,
     on_start: Callable[[], None] | None = None,
-    check_replacement: Callable[[], Awaitable[None]] | None = None,
+    check_replacement: Callable[[], None] | None = None,
 ) -> Backup:
     """Write an etcd snapshot that contains every write acknowledged before this call.
 
@@ -134,7 +124,7 @@ async def create_backup(
                     await asyncio.to_thread(on_start)
                 file.write(part.blob)
             if check_replacement is not None:
-                await check_replacement()
+                check_replacement()
     except grpc.RpcError as error:
         raise UnavailableError(
             f"member {channel.member.name} failed in the backup: {error.details()}"
@@ -148,20 +138,24 @@ async def restore_backup(
     name: str,
     source: Path,
     data_directory: Path,
-    generation: int | None = None,
+    generation: int,
     *,
     list_queue_files: QueueFileLister | None = None,
-) -> int:
+) -> None:
     """Create the data of member `name` from a backup file or a stopped member's data directory.
 
-    Return the new generation. Members that restore the same source as the same generation form a cluster.
+    Members that restore the same source as the same generation form a cluster.
     With `list_queue_files`, refuse a backup file whose queues would lack archived files.
     """
     member = find_member(config, name)
     version = read_etcd_version()
-    is_repeatable = generation is None and len(config.store) > 1
+    try:
+        read_site_id(list_shared_directories(config))
+    except OSError as error:
+        raise InvalidInputError(f"a restore needs the shared directories: {error}") from None
     revocations = _read_revocations(config)
     digest = _compute_restore_digest(config, source, revocations)
+    record_path = get_record_path(config.output_directory, generation, digest)
     with lock_data_directory(data_directory), tempfile.TemporaryDirectory(dir=data_directory) as temporary:
         if (data_directory / "member").exists():
             raise InvalidInputError(
@@ -180,14 +174,9 @@ async def restore_backup(
         with run_child_etcd(command) as process:
             async with StoreClient(config, name, [staging_member]) as client:
                 source_generation = await _read_source_generation(client, process)
-                marker_names = (await client.get(MARKED_SITE_KEY) or b"").decode().splitlines()
-                if generation is None and await client.get_entry(LEADER_KEY) is not None:
-                    _require_generation_records(config, marker_names)
-                generation = _select_generation(config, name, digest, source_generation, generation)
+                require_unused_generation(record_path, generation, source_generation)
                 if list_queue_files is not None and not source.is_dir():
-                    await _require_archived_files(
-                        config, client, source, list_queue_files, is_marked=bool(marker_names)
-                    )
+                    await _require_archived_files(config, client, source, list_queue_files)
                 await clear_space_alarms(client)
                 try:  # Exactly these writes, so that all members restore the same revisions.
                     for key, value in (*revocations, (GENERATION_KEY, str(generation).encode())):
@@ -200,17 +189,13 @@ async def restore_backup(
         flags = create_membership_flags(member, restored_directory, get_peer_urls(config))
         _unpack_snapshot(staged_path, [*flags, f"--initial-cluster-token=nodelease-{generation}-{digest}"])
         for path in _list_source_paths(source):
-            _restore_archive(config, path, marker_names)
-        _record_generation(config, name, digest, generation)
-        (data_directory / PENDING_FILE_NAME).unlink(missing_ok=True)
-        if is_repeatable:
-            _record_unstarted_member(config, name, generation, data_directory)
+            _restore_archive(config, path)
+        record_restore(record_path, generation, data_directory)
         for path in restored_directory.rglob("*"):
             sync_path(path)
         record_data_version(version, data_directory)
         (restored_directory / "member").rename(data_directory / "member")
         sync_path(data_directory)
-    return generation
 
 
 def _get_database_path(source: Path) -> Path:
@@ -227,72 +212,35 @@ def _read_revocations(config: SiteConfig) -> list[tuple[bytes, bytes]]:
         raise InvalidInputError(f"cannot read the revoked tokens in {directory}: {error}") from None
 
 
-def _require_mount(config: SiteConfig, directory: str, marker_names: list[str], *, is_marked: bool) -> None:
-    """Accept the markers of the backup's schedulers, `marker_names`, too: new ones have not started yet."""
-    if marker_names:
-        with contextlib.suppress(OSError):
-            require_marker_majority(Path(directory), marker_names)
-            return
-    require_shared_directory(Path(directory), [each.name for each in config.scheduler], is_marked=is_marked)
-
-
-def _require_generation_records(config: SiteConfig, marker_names: list[str]) -> None:
-    try:
-        _require_mount(config, config.output_directory, marker_names, is_marked=bool(marker_names))
-    except OSError as error:
-        raise InvalidInputError(
-            f"output_directory records the generations and revoked tokens: {error}; mount it, or, if it is "
-            "lost, pass every member the same --generation N, higher than any before"
-        ) from None
-
-
 def _list_source_paths(source: Path) -> list[Path]:
     return sorted({source.absolute(), source.resolve()})  # `source` may be a symbolic link.
 
 
 async def _require_archived_files(
-    config: SiteConfig,
-    client: StoreClient,
-    source: Path,
-    list_queue_files: QueueFileLister,
-    *,
-    is_marked: bool,
+    config: SiteConfig, client: StoreClient, source: Path, list_queue_files: QueueFileLister
 ) -> None:
     """Raise if `source` has no copy of the archive, and refers to a file that the archive lacks."""
     copy_paths = map(get_archive_copy_path, _list_source_paths(source))
     if config.archive_directory is None or any(map(os.path.isdir, copy_paths)):
         return
     directory = Path(config.archive_directory)
-    if not is_marked:  # Release 0.4.0 wrote no copy, and its restore needed no mount.
-        try:
-            require_shared_directory(directory, [each.name for each in config.scheduler], is_marked=False)
-        except OSError:
-            return
     names = await list_referenced_files(client, list_queue_files)
     if missing_names := [name for name in names if not os.path.exists(directory / name)]:
         raise InvalidInputError(
             f"{get_archive_copy_path(source)} does not exist, and archive_directory={directory} lacks "
             f"{len(missing_names)} of the backup's files, such as {missing_names[0]}; "
-            "put that copy beside the backup or mount the archive, or, "
-            "if the files are lost, create the copy as an empty directory"
+            "put that copy beside the backup, or, if they are lost, create it as an empty directory"
         )
 
 
-def _restore_archive(config: SiteConfig, source: Path, marker_names: list[str]) -> None:
+def _restore_archive(config: SiteConfig, source: Path) -> None:
     copy_path = get_archive_copy_path(source)
     if config.archive_directory is None or not any(copy_path.glob("[!.]*")):
         return
     try:
-        # A copy that has replaced a lost archive has no markers yet.
-        is_copy = all(Path(config.archive_directory, p.name).exists() for p in copy_path.glob("[!.]*"))
-        is_marked = bool(marker_names) and not is_copy
-        _require_mount(config, config.archive_directory, marker_names, is_marked=is_marked)
         copy_missing_files(copy_path, Path(config.archive_directory))
     except OSError as error:
-        raise InvalidInputError(
-            f"cannot copy {copy_path} to archive_directory: {error}; "
-            "mount it, or, if it is lost, make a copy of that directory the new archive_directory"
-        ) from None
+        raise InvalidInputError(f"cannot copy {copy_path} to archive_directory: {error}") from None
 
 
 def _compute_restore_digest(config: SiteConfig, source: Path, revocations: list[tuple[bytes, bytes]]) -> str:
@@ -324,64 +272,6 @@ async def _read_source_generation(client: StoreClient, process: subprocess.Popen
             raise InvalidInputError(f"etcd cannot open the source, and has ended with {exit_code=}")
         await asyncio.wait([read], timeout=1.0)
     return decode_generation(read.result())
-
-
-def _get_generation_path(config: SiteConfig, name: str) -> Path:
-    """Return the record of the member's last restore, which outlives its disk."""
-    return Path(config.output_directory, ".store-generations-v1", name)
-
-
-def _record_generation(config: SiteConfig, name: str, digest: str, generation: int) -> None:
-    """The restore's own record is first, so a member that sees `generation` in use also finds `digest`."""
-    member_path = _get_generation_path(config, name)
-    for path in (member_path.with_name(f".{generation}-{digest}"), member_path):
-        with _write_atomically(path) as file:
-            file.write(f"{generation}\n".encode())
-
-
-def _record_unstarted_member(config: SiteConfig, name: str, generation: int, data_directory: Path) -> None:
-    path = get_unstarted_path(_get_generation_path(config, name).parent.absolute(), generation, name)
-    with _write_atomically(data_directory / PENDING_FILE_NAME) as file:
-        file.write(bytes(path))
-    with _write_atomically(path) as file:
-        file.write(f"{generation}\n".encode())
-
-
-def _has_running_member(config: SiteConfig) -> bool:
-    for member in config.store:
-        with contextlib.suppress(OSError):
-            socket.create_connection(split_address(member.peer_address), CALL_TIMEOUT_S).close()
-            return True
-    return False
-
-
-def _select_generation(
-    config: SiteConfig, name: str, digest: str, source_generation: int, generation: int | None
-) -> int:
-    """Join the latest restore if it has `digest` and is still open. Otherwise begin the next one.
-
-    It is open to every member until one has started, and to a member that it lacks until all have stopped.
-    """
-    directory = _get_generation_path(config, name).parent
-    try:
-        paths = list(directory.iterdir()) if directory.exists() else []
-        records = {path.name: int(path.read_text()) for path in paths if path.is_file()}
-    except (OSError, ValueError) as error:
-        raise InvalidInputError(f"cannot read the generations in {directory}: {error}") from None
-    latest = max(records.values(), default=0)
-    is_open = records.get(name, 0) < latest
-    if generation is None and has_started_member(directory, latest):
-        is_open = is_open and _has_running_member(config)
-    elif generation is None and not is_open:  # A member without that file starts without a record.
-        names = [each for each, value in records.items() if value == latest and not each.startswith(".")]
-        is_open = all(get_unstarted_path(directory, latest, each).exists() for each in names)
-    is_joining = is_open and (directory / f".{latest}-{digest}").exists()
-    used_generation = max(source_generation, latest - is_joining)
-    if generation is None:
-        generation = used_generation + 1
-    if not used_generation < generation <= MAX_GENERATION:
-        raise InvalidInputError(f"{generation=} is not between {used_generation + 1} and {MAX_GENERATION}")
-    return generation
 
 
 def _create_staging_member(member: StoreMember) -> StoreMember:

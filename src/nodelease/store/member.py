@@ -20,6 +20,7 @@ from nodelease.protocol.identifiers import split_address
 from nodelease.store.client import MemberChannel, StoreClient
 from nodelease.store.credentials import find_credentials
 from nodelease.store.gate import PeerState, find_refusal_reason
+from nodelease.store.generations import record_member_start
 from nodelease.store.integrity import MAX_REPLAYED_ENTRIES, fetch_differing_entries, find_healthy_member
 from nodelease.store.lost_renames import redo_lost_rename
 from nodelease.store.peer_sockets import start_backoff_limiter
@@ -33,7 +34,6 @@ from nodelease.store.process import (
     lock_data_directory,
     run_child_etcd,
 )
-from nodelease.store.restore_starts import record_member_start
 from nodelease.store.versions import (
     check_compatibility,
     check_data_version,

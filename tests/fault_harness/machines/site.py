@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from nodelease.directory_markers import write_site_id
 from nodelease.local import configuration
 from nodelease.local.state_directory import StateDirectory
 from nodelease.local.topology import Daemon
@@ -57,6 +58,7 @@ class SiteFiles:
         for path in (state.output_directory, state.archive_directory):
             (self.shared_directory / path.name).mkdir(parents=True)
             path.symlink_to(self.shared_directory / path.name)
+        write_site_id([state.output_directory, state.archive_directory])
         (self.shared_directory / "work").mkdir()
         shutil.copytree(state.path, self.shared_directory / "site", symlinks=True)
 

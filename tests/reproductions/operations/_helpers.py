@@ -16,6 +16,8 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support import CLI, Client, SetupError, create_array, poll_until, require_setup, wait_until
 
+from nodelease.config import load_site_config
+from nodelease.directory_markers import list_shared_directories, write_site_id
 from nodelease.linux import open_pidfd, signal_pidfd
 from nodelease.protocol.errors import NodeleaseError
 
@@ -63,6 +65,7 @@ class Site:
         self.services = [f"service{index + 1}" for index in range(service_count)]
         self.nodes = [f"node{index + 1}" for index in range(node_count)]
         self.processes, self.client = {}, None
+        self.generation = 0  # Of the latest `restore_backup`.
         self.settings = {
             "tls_directory": "tls",
             "output_directory": "output",
@@ -126,6 +129,7 @@ class Site:
             (self.directory / name).mkdir(exist_ok=True)
         self.write_config()
         self.run_cli("site", "init", "--config", self.config_path, "--site-dir", self.directory / "site")
+        write_site_id(list_shared_directories(load_site_config(self.config_path)))
         self.settings["admin_token_sha256"] = self.config_path.read_text().split('"')[1]
         shutil.rmtree(self.directory / "site/bundles")  # Those of `site init` lack `SOURCE_HOST`.
         with ThreadPoolExecutor(4) as executor:
@@ -216,18 +220,19 @@ class Site:
         self.run_cli("store", "backup", path, "--config", self.config_path)
         return path
 
-    def restore_member(self, name, source, *options):
-        """Move the member's data directory away, restore `source`, and return the generation."""
+    def restore_member(self, name, source, generation=1, *, check=True):
+        """Move the member's data directory away, restore `source`, and return the process."""
         if (data_directory := self.get_data_directory(name)).exists():
             data_directory.rename(data_directory.with_name(f"{name}-{secrets.token_hex(4)}"))
-        options += ("--config", self.config_path, "--name", name, "--data-dir", data_directory)
-        return json.loads(self.run_cli("--json", "store", "restore", source, *options).stdout)["generation"]
+        options = ("--config", self.config_path, "--name", name, "--data-dir", data_directory)
+        return self.run_cli("store", "restore", source, "--generation", generation, *options, check=check)
 
     def restore_backup(self, source):
         """Follow the three steps of docs/store.md. They do not stop the agents."""
         self.stop_daemons([name for name in self.processes if name not in self.nodes])
+        self.generation += 1
         with ThreadPoolExecutor() as executor:
-            list(executor.map(lambda name: self.restore_member(name, source), self.stores))
+            list(executor.map(lambda name: self.restore_member(name, source, self.generation), self.stores))
         self.start_daemons(self.stores + self.schedulers + self.services)
         self.wait_for_cluster()
 

@@ -259,6 +259,7 @@ def start_site(node_count, config_lines=(), policy=None, output_directory="outpu
         Path("output").mkdir(mode=0o755)
         Path("archive").mkdir(mode=0o700)
         run_cli("site", "init", "--config", site.config_path, "--site-dir", "site", check=True)
+        run_cli("site", "mark-directories", "--config", site.config_path, check=True)
         run_cli(
             "site", "enrol", "head", "--role", "service", "--host", "127.0.0.1", "--site-dir=site", check=True
         )

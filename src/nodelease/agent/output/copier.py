@@ -26,7 +26,7 @@ from nodelease.agent.containment.channel import Channel, encode_frame
 from nodelease.agent.containment.output import MAX_INLINE_BYTES
 from nodelease.agent.forking import run_and_exit
 from nodelease.agent.output.staging import MAX_SEGMENT_COUNT, SEGMENT_BYTES, CopyJob, StagingDirectory
-from nodelease.directory_markers import require_marker_directory
+from nodelease.directory_markers import require_mounted_directory
 from nodelease.protocol.message import Message
 
 MAX_CHUNK_BYTES = 2**20
@@ -223,10 +223,10 @@ class _Copy:
         self._offset = indices[0] * SEGMENT_BYTES if indices else 0
         with self._record_error():
             output_directory = Path(self._job.path).parents[2]
-            require_marker_directory(output_directory)
+            require_mounted_directory(output_directory)
             self._open_target()
             # The mount may have been lost, and may also have returned, since the first check.
-            require_marker_directory(output_directory)
+            require_mounted_directory(output_directory)
             with contextlib.suppress(PermissionError):  # Root may be squashed.
                 os.lstat(self._job.path)
             if is_append_only:

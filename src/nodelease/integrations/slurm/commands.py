@@ -81,14 +81,11 @@ _logger = logging.getLogger(__name__)
 
 
 class SlurmSystem:
-    def __init__(
-        self, pool: Pool, site_config_path: Path, output_directory: Path, scheduler_names: Sequence[str] = ()
-    ) -> None:
+    def __init__(self, pool: Pool, site_config_path: Path, output_directory: Path) -> None:
         self._pool = pool
         self._site_config_path = site_config_path.absolute()
         self._log_directory = output_directory / "holders"
-        self._scripts = ScriptDirectories(output_directory.absolute() / "scripts", scheduler_names)
-        self._scheduler_names = scheduler_names
+        self._scripts = ScriptDirectories(output_directory.absolute() / "scripts")
         self._script_reader = ScriptReader()
         self._relabeled_keys: dict[str, str] = {}  # By job id, so that each job is identified once.
         self._script_error = ""  # Of the latest read, so that it is logged once.
@@ -105,10 +102,10 @@ class SlurmSystem:
             raise InvalidInputError(f"cannot create the holders' log directory: {error}") from None
 
     def _wait_for_mount(self) -> None:
-        """An entry in the empty mount point would make each daemon of this machine take it for the mount."""
+        """The mount would hide a directory that is created in the mount point."""
         for attempt_index in itertools.count():
             try:
-                require_mounted_directory(self._log_directory.parent, self._scheduler_names)
+                require_mounted_directory(self._log_directory.parent)
                 break
             except OSError as error:
                 if attempt_index == 0:

@@ -6,7 +6,7 @@ import os
 import pwd
 import shlex
 import sys
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection
 from concurrent.futures import Future, wait
 from functools import partial
 from pathlib import Path
@@ -144,9 +144,8 @@ class ScriptReader:
 class ScriptDirectories:
     """One directory for each request, which belongs to the account of its job. Its file system may hang."""
 
-    def __init__(self, path: Path, scheduler_names: Sequence[str] = ()) -> None:
+    def __init__(self, path: Path) -> None:
         self._path = path
-        self._scheduler_names = scheduler_names
         self._call: Future[Any] | None = None  # The latest.
         self._called_at_s = 0.0
         self._read_duration_s = 0.0  # Of the latest read, even if it has ended after its timeout.
@@ -156,7 +155,7 @@ class ScriptDirectories:
         directory, partial_directory = self._path / key, self._path / f".{key}"
 
         def create_files() -> None:
-            require_mounted_directory(self._path.parent, self._scheduler_names)
+            require_mounted_directory(self._path.parent)
             with contextlib.suppress(FileExistsError):
                 self._path.mkdir()
                 self._path.chmod(0o755)
@@ -204,7 +203,7 @@ class ScriptDirectories:
 
     def _list_states(self) -> dict[str, ScriptState]:
         """Unlike a lookup, a listing makes a network file system check its cache."""
-        require_mounted_directory(self._path.parent, self._scheduler_names)
+        require_mounted_directory(self._path.parent)
         states: dict[str, ScriptState] = {}
         for key in _list_names(self._path):
             names = _list_names(self._path / key)

@@ -28,35 +28,24 @@ class SiteStorage:
     """Writes wait out an outage of the store. Reads raise `UnavailableError`."""
 
     def __init__(
-        self,
-        client: StoreClient,
-        writer: FencedWriter,
-        queue_id: str,
-        archive_directory: str | None,
-        scheduler_names: Sequence[str],
+        self, client: StoreClient, writer: FencedWriter, queue_id: str, archive_directory: str | None
     ) -> None:
         self.term = writer.term
         self.has_archive = archive_directory is not None
         self._client, self._writer, self._queue_id = client, writer, queue_id
         self._archive_directory = Path(archive_directory or "")
-        self._scheduler_names = scheduler_names
         self._resumed_at_s = 0.0
         # One write at a time, so a late deletion cannot remove a later segment.
         self._archive_reads, self._archive_writes = FileCallPool(CONCURRENT_READ_COUNT), FileCallPool(1)
 
     @classmethod
     async def open(
-        cls,
-        client: StoreClient,
-        queue_id: str,
-        incarnation: int,
-        archive_directory: str | None,
-        scheduler_names: Sequence[str] = (),
+        cls, client: StoreClient, queue_id: str, incarnation: int, archive_directory: str | None
     ) -> "SiteStorage":
-        """Fence every earlier incarnation. The archive needs the markers of most `scheduler_names`."""
+        """Fence every earlier incarnation."""
         key = f"queues/{queue_id}/writer"
         writer = await retry_call(lambda: acquire_writer(client, key, incarnation))
-        return cls(client, writer, queue_id, archive_directory, scheduler_names)
+        return cls(client, writer, queue_id, archive_directory)
 
     async def read_value(self, name: str) -> bytes | None:
         """Return a small value that is stored beside the log."""
@@ -83,7 +72,7 @@ class SiteStorage:
 
     async def write_file(self, name: str, data: bytes) -> None:
         await self._archive_writes.run_call(
-            lambda: write_archive_file(self._archive_directory, name, data, self._scheduler_names),
+            lambda: write_archive_file(self._archive_directory, name, data),
             ARCHIVE_TIMEOUT_S,
         )
 

@@ -57,7 +57,7 @@ class _LogFile(NamedTuple):
 
     def _require_mount(self, config: SiteConfig) -> None:
         try:
-            require_mounted_directory(Path(config.output_directory), [each.name for each in config.scheduler])
+            require_mounted_directory(Path(config.output_directory))
         except OSError as error:
             raise NodeleaseError(f"cannot read the output file {self.path}: {error}") from None
 

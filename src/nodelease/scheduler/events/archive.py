@@ -18,7 +18,7 @@ import msgspec
 from msgspec import Struct
 
 from nodelease.config import SiteConfig
-from nodelease.directory_markers import require_marker_majority, write_archive_file
+from nodelease.directory_markers import require_mounted_directory, write_archive_file
 from nodelease.file_calls import FileCallPool, start_file_call
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.resources import Event
@@ -74,7 +74,6 @@ def _decode_segment(data: bytes) -> Segment:
 class EventArchive:
     def __init__(self, config: SiteConfig, store: KeyValueStore) -> None:
         self._directory = Path(config.archive_directory, "events") if config.archive_directory else None
-        self._scheduler_names = [replica.name for replica in config.scheduler]
         self._store = store
         self._max_stored_bytes = MAX_STORE_FRACTION * (config.store_quota_mb << 20)
         self._stored_sizes: dict[SegmentName, int] = {}
@@ -143,7 +142,7 @@ class EventArchive:
         try:
             with contextlib.suppress(FileNotFoundError):
                 file_names = os.listdir(directory)
-            require_marker_majority(directory.parent, self._scheduler_names)
+            require_mounted_directory(directory.parent)
             with contextlib.suppress(FileNotFoundError):  # The mount may just have returned.
                 file_names = file_names or os.listdir(directory)
         except OSError as error:
@@ -176,9 +175,7 @@ class EventArchive:
         """A hung file system raises TimeoutError, and blocks at most one thread."""
 
         def write_file() -> None:
-            write_archive_file(
-                directory.parent, f"{directory.name}/{name.format()}", data, self._scheduler_names
-            )
+            write_archive_file(directory.parent, f"{directory.name}/{name.format()}", data)
 
         if self._file_write is not None and not self._file_write.done():
             raise TimeoutError("an earlier write has not returned")

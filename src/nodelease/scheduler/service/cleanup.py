@@ -12,7 +12,7 @@ from functools import partial
 from pathlib import Path
 
 from nodelease.config import SiteConfig
-from nodelease.directory_markers import require_mounted_directory
+from nodelease.directory_markers import list_shared_directories, require_mounted_directory
 from nodelease.file_calls import start_file_call
 from nodelease.output_files import RUN_LOG_PATTERN, delete_output_directory
 from nodelease.protocol.errors import UnavailableError
@@ -160,8 +160,8 @@ def _delete_run_directory(path: Path, oldest_time: float) -> None:
 def _delete_mounted_queue_files(config: SiteConfig, queue_id: str) -> bool:
     """Return False if this machine lacks a mount, under which the files would stay for good."""
     try:
-        for directory in filter(None, (config.archive_directory, config.output_directory)):
-            require_mounted_directory(Path(directory), [replica.name for replica in config.scheduler])
+        for directory in list_shared_directories(config):
+            require_mounted_directory(directory)
     except OSError as error:
         _logger.warning("cannot delete the files of queue %s yet: %s", queue_id, error)
         return False

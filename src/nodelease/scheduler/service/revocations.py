@@ -20,7 +20,6 @@ _logger = logging.getLogger(__name__)
 class RevocationWriter:
     def __init__(self, config: SiteConfig) -> None:
         self._directory = Path(config.output_directory)
-        self._scheduler_names = [each.name for each in config.scheduler]
         self._file_calls = FileCallPool(1)
 
     async def save_record(self, digest: str, record: bytes) -> None:
@@ -51,6 +50,6 @@ class RevocationWriter:
         def write_missing_files() -> None:
             for digest, record in records.items():
                 if not (self._directory / (name := f"{REVOCATION_DIRECTORY_NAME}/{digest}")).exists():
-                    write_archive_file(self._directory, name, record, self._scheduler_names)
+                    write_archive_file(self._directory, name, record)
 
         await self._file_calls.run_call(write_missing_files, SAVE_TIMEOUT_S)
