@@ -5,6 +5,7 @@ one checker serves real and model agents.
 """
 
 import asyncio
+import math
 import os
 import signal
 import sys
@@ -58,11 +59,15 @@ class RecordWriter:
         self._directory = directory
         self._records: list[Record] = []
 
-    def add_record(self, template: Record, kind: RecordKind, detail: str) -> None:
+    def add_record(
+        self, template: Record, kind: RecordKind, detail: str, max_time_s: float = math.inf
+    ) -> None:
         if not self._records:
             asyncio.get_running_loop().call_soon(self._write_records)
         self._records.append(
-            msgspec.structs.replace(template, kind=kind, time_s=read_clock_s(), detail=detail)
+            msgspec.structs.replace(
+                template, kind=kind, time_s=min(read_clock_s(), max_time_s), detail=detail
+            )
         )
 
     async def wait_for_finish(self) -> None:
@@ -144,7 +149,7 @@ class ModelAgent(TimerNode):
         else:
             exit_code = -signal.SIGKILL
             if self._is_loan:  # A model holds no lock, so this record shows the time of the return.
-                self._writer.add_record(record, "signal", "")
+                self._writer.add_record(record, "signal", "", self.kill_at_s)
         return Outcome(attempt_id, record.epoch, kind, exit_code, read_clock_s() - record.time_s, stdout)
 
     def report_overlap(self, description: str) -> None:

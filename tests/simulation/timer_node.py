@@ -11,6 +11,7 @@ from nodelease.agent.effects import (
     OpenContainment,
     SendReport,
     SendToPilot,
+    SetKillTimer,
     SignalProcesses,
     StartProcess,
 )
@@ -19,12 +20,13 @@ from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind
 
 
 class TimerNode(ABC):
-    """A process exits at the first signal. The spool and the kernel timer are not modelled."""
+    """A process exits at the first signal. The spool is not modelled."""
 
     def __init__(self, fence: Fence) -> None:
         self.fence = fence
         self.epoch = 0  # Of the latest containment.
         self.processes = {}  # By attempt: what `start_process` has returned.
+        self.kill_at_s = math.inf  # Of the kernel timer.
         self._is_open = False
         self._timer_s = math.inf
 
@@ -57,6 +59,8 @@ class TimerNode(ABC):
         self._apply_effects(self.fence.handle_pilot_message(peer, message, self.read_clock_s()))
 
     def end_processes(self, epoch: int, attempt_ids: list[AttemptId], kind: OutcomeKind) -> None:
+        if kind == "exited" and self.read_clock_s() >= self.kill_at_s:
+            return  # The event loop has stalled, and the kernel has killed them. The fence's timer follows.
         outcomes = [
             self.end_process(attempt_id, self.processes.pop(attempt_id), kind)
             for attempt_id in attempt_ids
@@ -80,6 +84,8 @@ class TimerNode(ABC):
                     if self._is_open or effect.epoch <= self.epoch:
                         self.report_overlap(f"epoch {effect.epoch} overlaps epoch {self.epoch}")
                     self._is_open, self.epoch = True, effect.epoch
+                case SetKillTimer():
+                    self.kill_at_s = effect.kill_at_s
                 case StartProcess():
                     self._start_process(effect)
                 case KillAttempt():

@@ -78,6 +78,11 @@ def repeat_reclaimed_task(run, *, exit_code):
     run.history.repeated_attempts[PILOT, 3, 1] = Attempt(1, "n1", 2, "reclaimed", exit_code, 1.5)
 
 
+def repeat_task_of_lost_node(run):
+    repeat_completed_task(run)
+    run.history.repeated_attempts[PILOT, 1, 1] = Attempt(1, "n2", 1, "lost", None, 20.0)
+
+
 DEFECTS = {  # Test ID: (inject_defect, expected_kind)
     "write_after_handoff": (
         lambda run: run.records.append(create_record("signal", 11.5, "n1", PILOT, 2, 2)),
@@ -109,6 +114,7 @@ DEFECTS = {  # Test ID: (inject_defect, expected_kind)
     ),
     "wrong_exit_code": (lambda run: setattr(run.tasks[0], "exit_code", 3), "wrong_result"),
     "completed_task_repeated": (repeat_completed_task, "repeated_task"),
+    "node_lost_without_fault": (repeat_task_of_lost_node, "unexplained_loss"),
     "completed_task_repeated_beside_reclaim": (
         lambda run: repeat_during_request(run, "n2", 1, is_completed=True),
         "repeated_task",

@@ -23,6 +23,7 @@ ViolationKind = Literal[
     "duplicate_result",
     "wrong_result",
     "repeated_task",
+    "unexplained_loss",
     "unanswered_request",
     "wrong_answer",
     "wrong_world",
@@ -163,15 +164,17 @@ def _check_repeats(evidence: Evidence, history: History) -> Iterator[Violation]:
                 continue
             intact_at_s = intact_times_s[attempt.node, attempt.epoch]
             if intact_at_s > dead_at_s + EXIT_TOLERANCE_S:
-                detail = f"{attempt} was run again as {successor}, although its ownership had {intact_at_s=}"
-                recorded = history.repeated_attempts.get((owner, attempt.task_id, attempt.attempt))
-                yield Violation("repeated_task", f"{detail}; {recorded=}")
+                objection = f"its ownership had {intact_at_s=}"
             elif completed_at_s is not None and not _is_kill_possible(history, attempt.node, completed_at_s):
-                detail = f"{attempt} completed undisturbed, but was run again as {successor}"
-                yield Violation("repeated_task", detail)
+                objection = "it completed, and no reclaim or injected fault was near"
             elif completed_at_s is not None and _has_own_exit_code(history, attempt):
-                detail = f"{attempt} exited before any signal, but was run again as {successor}"
-                yield Violation("repeated_task", detail)
+                objection = "it exited before any signal"
+            else:
+                continue
+            recorded = history.repeated_attempts.get((owner, attempt.task_id, attempt.attempt))
+            is_lost = recorded is not None and recorded.outcome == "lost"
+            detail = f"{attempt} was run again as {successor}, although {objection}; {recorded=}"
+            yield Violation("unexplained_loss" if is_lost else "repeated_task", detail)
 
 
 def _has_own_exit_code(history: History, execution: Execution) -> bool:
