@@ -114,7 +114,7 @@ class TaskUser:
             command=self._record.create_command(
                 f"pilot:{self._pilot}", label, duration_s, behavior, output_bytes, required_path
             ),
-            array=((1, task_count, 1),) if task_count > 1 else (),
+            array=((1, task_count, 1),) if task_count > 1 else None,
             key=generator.choice((None, label)),
             estimate_s=generator.choice((None, duration_s + 0.05)),
             retries=retries,
