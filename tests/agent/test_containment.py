@@ -526,9 +526,11 @@ def test_cli_refuses_bad_options_and_a_second_agent(options, expected_text):
     async def run_test():
         async with open_site() as site:
             arguments = ["-m", "nodelease", "agent", "run", "--config", site.config_path, "--name", "node1"]
-            arguments += ["--run-directory", site.directory / "run", "--address", "127.0.0.1:0"]
-            await site.start_daemon(*arguments)
-            result = subprocess.run([sys.executable, *arguments, *options], capture_output=True, text=True)
+            arguments += ["--run-directory", site.directory / "run"]
+            address = ["--address", "127.0.0.1:0"]
+            await site.start_daemon(*arguments, *address)
+            arguments += options if "--address" in options else [*address, *options]
+            result = subprocess.run([sys.executable, *arguments], capture_output=True, text=True)
             assert result.returncode == 2
             assert expected_text in result.stderr
 

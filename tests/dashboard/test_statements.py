@@ -1,11 +1,13 @@
 """What the page states about runs, owners and output, against a mock of the scheduler."""
 
+import re
 import time
 from email.utils import formatdate
 
 import pytest
 from playwright.sync_api import expect
 
+from nodelease.protocol.history import Usage, UsageReport
 from nodelease.protocol.resources import Event, Loan, Principal, Rank, UrgentRequest
 from tests.dashboard.support import MOCK_ORIGIN, MOCK_TOKEN, MockScheduler, find_row, find_value, sign_in
 
@@ -110,3 +112,70 @@ def test_due_time_follows_the_clock_of_the_scheduler(page, scheduler):
     scheduler.overview.loans = [Loan("o1", "tomo", ["node000000"], server_time + 3630, "job:big")]
     sign_in(page, MOCK_ORIGIN, MOCK_TOKEN)
     expect(page.locator("#loans")).to_contain_text("(in 1h)")
+
+
+def test_long_output_opens_at_its_last_line_and_claims_no_end(page, scheduler):
+    scheduler.resources["urgent/scan/logs"] = b"line\n" * 20_000 + b"the latest"
+    open_request(page, scheduler, state="running", ranks=[Rank(0, "n0", "running", None)])
+    expect(page.locator("pre")).to_contain_text("the latest")
+    hidden_height = page.locator("pre").evaluate("""(element) => {
+        const range = document.createRange();
+        range.selectNodeContents(element);
+        return range.getBoundingClientRect().bottom - element.getBoundingClientRect().bottom;
+    }""")
+    assert hidden_height <= 1
+    expect(page.locator("#page")).to_contain_text("The last 65,536 of the 100,010 bytes written so far.")
+    expect(page.locator("#page")).not_to_contain_text("the end")
+
+
+def test_rank_on_a_quarantined_node_is_marked_and_listed_first(page, scheduler):
+    ranks = [Rank(index, f"n{index}", "running", None) for index in range(12)]
+    ranks[11].quarantine_reason = "its agent has disconnected"
+    open_request(page, scheduler, state="running", ranks=ranks)
+    row = page.locator("#ranks tbody tr").first
+    expect(row).to_contain_text("n11quarantined, last known as running")
+    expect(row).to_contain_text("its agent has disconnected")
+
+
+@pytest.mark.parametrize(
+    ("name", "path"),
+    [
+        ("scan", "jobs/scan"),
+        ("job:scan", "jobs/scan@"),
+        ("urgent:scan@bob", "urgent/scan@bob"),
+        ("pilot:tomo", "pilots/tomo"),
+    ],
+)
+def test_search_finds_an_owner_as_the_page_writes_it_and_follows_its_state(page, scheduler, name, path):
+    scheduler.resources[path] = {"state": "queued"}
+    sign_in(page, MOCK_ORIGIN, MOCK_TOKEN)
+    page.locator("#search input").fill(name)
+    page.locator("#search input").press("Enter")
+    expect(page.locator("#page")).to_contain_text(f"{name}: queued")
+    scheduler.resources[path] = {"state": "running"}
+    expect(page.locator("#page")).to_contain_text(f"{name}: running")
+    del scheduler.resources[path]
+    expect(page.locator("#page")).to_contain_text("No node, pilot")
+    expect(page.locator("#page")).not_to_contain_text("running")
+
+
+def test_work_of_workers_is_not_shown_as_zero(page, scheduler):
+    fields = {"kind": "pilot", "pilot": "tomo", "worker_slot_s": 9.0, "killed_worker_count": 1}
+    usage = Usage(user="alice", measured_killed_slot_s=7200.0, **fields)
+    scheduler.resources["usage"] = UsageReport(1.0, 2.0, [], [usage])
+    sign_in(page, f"{MOCK_ORIGIN}/#/usage", MOCK_TOKEN)
+    expect(find_row(page, "usage", "alice")).to_contain_text("not measuredat least 2.00")
+    scheduler.resources["pilots/tomo"] = pilot = scheduler.overview.pilots[0]
+    pilot.worker_slot_s, pilot.killed_worker_count = 9.0, 1
+    page.get_by_role("link", name="pilot:tomo").click()
+    expect(find_value(page, "Work lost")).to_have_text("not measured")
+
+
+def test_repeated_local_time_has_its_offset(browser):
+    with browser.new_page(locale="en-US", timezone_id="Europe/Berlin") as page:
+        times = [1856392200.0 + 3600 * hours for hours in range(-1, 3)]  # 01:30 to 03:30 on 2028-10-29.
+        events = [Event(index, time, "granted", None, [], None, "") for index, time in enumerate(times)]
+        MockScheduler(page, {}).resources["events"] = events
+        sign_in(page, f"{MOCK_ORIGIN}/#/events", MOCK_TOKEN)
+        expected_texts = (r"03:30:00\sAM$", r"GMT\+1$", r"GMT\+2$", r"01:30:00\sAM$")
+        expect(page.locator("#events td:nth-child(2)")).to_have_text([re.compile(t) for t in expected_texts])

@@ -313,9 +313,6 @@ def test_period_that_a_restore_has_lost_has_no_owner_and_no_usage(monkeypatch):
         asyncio.run(cluster.log.get_node_history("n00", backup_time_s + 1))
 
 
-UNCHARGED_NOTICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no `emptied` event")
-
-
 @pytest.mark.parametrize(
     ("exit_delay_s", "expected_s", "failover"),
     [
@@ -323,8 +320,8 @@ UNCHARGED_NOTICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason=
         (10, 10, None),
         (100, 20, None),
         (10, 10, "before_exit"),
-        pytest.param(0.8, 0.8, None, marks=UNCHARGED_NOTICE),
-        pytest.param(10, 10, "before_proof", marks=UNCHARGED_NOTICE),
+        (0.8, 0.8, None),
+        (10, 10, "before_proof"),
     ],
 )
 def test_usage_has_the_used_part_of_a_notice(monkeypatch, exit_delay_s, expected_s, failover):
@@ -348,12 +345,7 @@ def test_usage_has_the_used_part_of_a_notice(monkeypatch, exit_delay_s, expected
     assert usage.node_s == pytest.approx(ownership.end_time - ownership.start_time, abs=0.01)
 
 
-LONG_NOTICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its length is deleted too")
-
-
-@pytest.mark.parametrize(
-    ("notice_s", "is_deleted"), [(200, True), (1500, False), pytest.param(1500, True, marks=LONG_NOTICE)]
-)
+@pytest.mark.parametrize(("notice_s", "is_deleted"), [(200, True), (1500, False), (1500, True)])
 def test_usage_has_an_interval_inside_a_notice(monkeypatch, notice_s, is_deleted):
     cluster = LoggedCluster(monkeypatch, None)
     pilot = cluster.start_pilot("tomo", 1, notice_s=notice_s)

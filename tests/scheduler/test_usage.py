@@ -1,8 +1,11 @@
 import asyncio
 import contextlib
 
+import pytest
+
 from nodelease.protocol.allocation import Renew
 from nodelease.scheduler.events import log as event_log
+from nodelease.scheduler.owners.pilots import stop_pilot
 from nodelease.scheduler.records import decode_records
 from tests.scheduler.test_event_log import LoggedCluster
 
@@ -48,3 +51,52 @@ def test_clock_jitter_gives_an_ended_run_no_usage(monkeypatch):
     monkeypatch.setattr(cluster.log, "_read_time_s", read_time_s)
     for _ in range(10):
         assert asyncio.run(cluster.log.get_usage(cluster.now_s - 20, cluster.now_s - 10, None)).users == []
+
+
+def test_short_notice_ends_in_the_commit_of_the_grant(monkeypatch):
+    cluster = LoggedCluster(monkeypatch, None)
+    cluster.start_pilot("tomo", 6, notice_s=5)
+    for agent in cluster.agents.values():
+        agent.has_unkillable_process = True
+    request_id, fence_time_s = cluster.request_urgent(6, grace_s=5), cluster.now_s
+    for name, agent in cluster.agents.items():
+        cluster.advance_time(0.1)
+        assert "emptied" not in [event.kind for event in cluster.scheduler.ledger.events]
+        agent.has_unkillable_process = False
+        cluster.send_report(name)
+    cluster.advance_time(0)
+    assert cluster.get_run(request_id).status == "granted"
+    cluster.start_term()
+    cluster.advance_time(10)
+    histories = [asyncio.run(cluster.log.get_node_history(name, None)) for name in cluster.agents]
+    durations_s = [history.ownerships[0].end_time - fence_time_s for history in histories]
+    assert durations_s == pytest.approx([0.1, 0.2, 0.3, 0.4, 0.5, 0.6], abs=0.002)
+    assert [event.kind for event in cluster.scheduler.ledger.events].count("emptied") == 1
+
+
+def test_notice_without_a_proof_ends_at_its_kill_time(monkeypatch):
+    cluster = LoggedCluster(monkeypatch, None)
+    pilot = cluster.start_pilot("tomo", 1, notice_s=20)
+    [name], stop_time_s = pilot.nodes, cluster.scheduler.ledger.now_s
+    cluster.agents[name].has_unkillable_process = True
+    stop_pilot(cluster.scheduler.ledger, pilot, "test")
+    cluster.advance_time(5000)
+    [usage] = asyncio.run(cluster.log.get_usage(stop_time_s + 5, None, None)).users
+    assert usage.node_s == pytest.approx(15, abs=0.01)
+
+
+def test_loss_is_unknown_only_in_an_interval_with_a_killed_worker(monkeypatch):
+    cluster = LoggedCluster(monkeypatch, None)
+    cluster.start_pilot("tomo", 1)
+    for killed_slot_s in (10, 30):
+        since = cluster.now_s
+        cluster.advance_time(10)
+        fields = {"killed_slot_s": killed_slot_s, "worker_slot_s": 7, "killed_worker_count": 2}
+        cluster.send_as_pilot("tomo", Renew(0.0, 1, task_counts={"queued": 1}, **fields))
+        asyncio.run(cluster.log.record_work())
+        cluster.advance_time(10)
+    cluster.start_term()
+    [total] = asyncio.run(cluster.log.get_usage(None, None, None)).users
+    assert (total.killed_slot_s, total.measured_killed_slot_s, total.killed_worker_count) == (None, 30, 2)
+    [later] = asyncio.run(cluster.log.get_usage(since, None, None)).users
+    assert (later.killed_slot_s, later.worker_slot_s) == (20, 0)

@@ -15,6 +15,8 @@ class Progress(NamedTuple):
     completed_slot_s: float
     required_sizes: list[NodeSize] = []
     wait_reason: str = ""
+    worker_slot_s: float = 0.0
+    killed_worker_count: int = 0
 
 
 class NodeRelease(NamedTuple):

@@ -46,10 +46,13 @@ def format_assignments(assignments: Mapping[str, object]) -> str:
 
 def format_loss(request: UrgentRequest) -> str:
     """Return what the victims have measured, never the estimate."""
-    text = f"{sum(request.lost_slot_s.values()):.1f} slot-seconds"
-    if request.is_loss_complete:
-        return text
-    return f"at least {text}" if any(request.lost_slot_s.values()) else "not measured"
+    slot_s = sum(request.lost_slot_s.values())
+    return format_work(slot_s, "{:.1f} slot-seconds", is_complete=request.is_loss_complete)
+
+
+def format_work(measured_amount: float, template: str, *, is_complete: bool) -> str:
+    text = template.format(measured_amount)
+    return text if is_complete else f"at least {text}" if measured_amount else "not measured"
 
 
 def format_nodes(names: Sequence[str]) -> str:

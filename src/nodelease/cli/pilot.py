@@ -31,6 +31,7 @@ from nodelease.cli.display import (
     format_duration,
     format_nodes,
     format_time,
+    format_work,
     show_progress,
 )
 from nodelease.cli.runs import SignalTargetOption
@@ -220,7 +221,13 @@ def _print_details(pilot: Pilot) -> None:
             "loaned nodes": pilot.loaned_node_count,
             "labels": format_assignments(spec.labels),
             "tasks": format_counts(pilot.task_counts),
-            "slot-seconds": f"{pilot.completed_slot_s:.0f} completed, {pilot.killed_slot_s:.0f} killed",
+            "completed work": format_work(
+                pilot.completed_slot_s, "{:.0f} slot-seconds", is_complete=not pilot.worker_slot_s
+            ),
+            "lost work": format_work(
+                pilot.killed_slot_s, "{:.0f} slot-seconds", is_complete=not pilot.killed_worker_count
+            ),
+            "killed workers": pilot.killed_worker_count or None,
             "walltime": format_duration(spec.walltime_s),
             "planned start": format_time(pilot.planned_start_time),
             "start": format_time(pilot.start_time),

@@ -274,5 +274,7 @@ def _describe_ranks(run: Run) -> str:
             outcome += f" with incomplete output ({rank.output_error})"
         if rank.reason:
             outcome += f" ({rank.reason})"
+        if rank.quarantine_reason:
+            outcome += f" when last heard (quarantined: {rank.quarantine_reason})"
         nodes_by_outcome[outcome].append(rank.node)
     return ", ".join(f"{outcome} on {format_nodes(nodes)}" for outcome, nodes in nodes_by_outcome.items())

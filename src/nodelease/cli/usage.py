@@ -6,7 +6,7 @@ import typer
 
 from nodelease.cli.common import ConfigOption, print_result, print_table
 from nodelease.cli.connection import open_client
-from nodelease.cli.display import format_time
+from nodelease.cli.display import format_time, format_work
 from nodelease.client.times import parse_time
 from nodelease.protocol.history import Usage, UsageReport
 
@@ -35,10 +35,14 @@ def _print_report(report: UsageReport) -> None:
 
 
 def _format_usage(usage: Usage) -> tuple[object, ...]:
-    work_slot_s = usage.completed_slot_s + usage.killed_slot_s
+    killed_slot_s = usage.measured_killed_slot_s if usage.killed_slot_s is None else usage.killed_slot_s
+    work_slot_s = usage.completed_slot_s + killed_slot_s
+    has_workers = usage.worker_slot_s or usage.killed_worker_count
     return (
         usage.user,
         f"pilot {usage.pilot}" if usage.pilot else _KIND_NAMES[usage.kind],
-        *(f"{value_s / 3600:.3f}" for value_s in (usage.node_s, usage.completed_slot_s, usage.killed_slot_s)),
-        f"{usage.killed_slot_s / work_slot_s:.1%}" if work_slot_s else None,
+        f"{usage.node_s / 3600:.3f}",
+        format_work(usage.completed_slot_s / 3600, "{:.3f}", is_complete=not usage.worker_slot_s),
+        format_work(killed_slot_s / 3600, "{:.3f}", is_complete=not usage.killed_worker_count),
+        f"{killed_slot_s / work_slot_s:.1%}" if work_slot_s and not has_workers else None,
     )

@@ -6,7 +6,7 @@ from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.dispatch.wait_reasons import explain_backlog, explain_wait
 from nodelease.pilot.queue import states
 from nodelease.pilot.queue.attempt_limits import explain_exhausted_attempts
-from nodelease.pilot.queue.entries import AttemptRecord, IdRange, TaskStatus
+from nodelease.pilot.queue.entries import POOL_VARIABLE, AttemptRecord, IdRange, TaskStatus
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.tasks import (
@@ -199,6 +199,15 @@ def _describe_attempt(record: AttemptRecord) -> Attempt:
     )
 
 
+def _explain_cancellation(status: TaskStatus) -> str:
+    """A worker pool cancels the task of each worker that has ended, because a worker never restarts."""
+    if POOL_VARIABLE not in status.entry.spec.environment:
+        return "cancelled by a user"
+    if status.history and (record := status.history[-1]).outcome.kind in ("reclaimed", "lost"):
+        return f"the worker's node {record.node} was {record.outcome.kind}; a new worker gets a new id"
+    return "the worker was stopped, or its pool no longer needed it"
+
+
 async def explain_task(dispatcher: Dispatcher, task_id: int) -> TaskDetail:
     status = await load_status(dispatcher.queue, task_id)
     task = _describe_status(dispatcher.queue, status)
@@ -215,7 +224,7 @@ async def explain_task(dispatcher: Dispatcher, task_id: int) -> TaskDetail:
     elif task.state == "running" and not status.is_staged:
         explanation = f"{'being cancelled' if status.is_cancel_requested else 'running'} on {task.node}"
     elif task.state == "cancelled":
-        explanation = task.reason or "cancelled by a user"
+        explanation = task.reason or _explain_cancellation(status)
     else:
         explanation = task.reason or f"exited with exit code {task.exit_code} on {task.node}"
     return TaskDetail(**asdict(task), spec=status.entry.spec, attempts=attempts, explanation=explanation)

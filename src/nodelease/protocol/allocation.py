@@ -82,6 +82,8 @@ class Renew(Message):
     seal_id: int = 0  # Confirms that of the `Allocation`: `task_counts` has every task, and none is added.
     # Of the `Allocation` on which it is based. None during the recovery, and from release 0.4.0.
     allocation_version: tuple[int, int] | None = None
+    worker_slot_s: FiniteFloat = 0.0  # As in `Pilot`, as is the next.
+    killed_worker_count: Count = 0
 
     def __post_init__(self) -> None:
         self.wait_reason = truncate_text(self.wait_reason)

@@ -6,7 +6,7 @@ from nodelease.protocol.identifiers import OwnerKind
 
 
 class Ownership(Struct, frozen=True):
-    """From a grant until its fence, or until the end of processes that used over 1 s of a notice."""
+    """From a grant until its fence or, with a notice, until the proof of emptiness or the kill time."""
 
     owner: str
     user: str
@@ -38,7 +38,12 @@ class Usage(Struct, kw_only=True):
     pilot: str | None = None
     node_s: float = 0.0
     completed_slot_s: float = 0.0  # Of a pilot's attempts that ended by themselves.
-    killed_slot_s: float = 0.0  # The lost work: a pilot's attempts that were reclaimed or lost.
+    # The lost work: a pilot's attempts that were reclaimed or lost. It is unknown if a worker is among them:
+    # None, and absent in an HTTP response.
+    killed_slot_s: float | None = None
+    measured_killed_slot_s: float = 0.0  # Without workers.
+    worker_slot_s: float = 0.0  # Of ended workers. Only their own system knows the completed part.
+    killed_worker_count: int = 0
 
 
 class UsageReport(Struct):

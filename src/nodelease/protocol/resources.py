@@ -170,6 +170,7 @@ class Rank(Struct):
     output_error: str | None = None  # Why a part of its output is missing.
     step_count: int = 0  # Of the steps that ran on the node at its agent's latest heartbeat.
     reason: str | None = None  # Names the processes that were killed.
+    quarantine_reason: str | None = None  # Of its node, while `state` is only the last that is known.
 
 
 class Run(Struct, kw_only=True):
@@ -250,6 +251,10 @@ class Pilot(Struct, kw_only=True):
     end_time: float | None
     reason: str | None
     wait_reason: str | None = None  # Why its queued tasks do not run.
+    # Only a worker's own system knows its completed and its lost work. If one of these two is not 0, then
+    # `completed_slot_s` or `killed_slot_s`, respectively, is a lower bound.
+    worker_slot_s: float = 0.0  # The run time of the workers that have ended.
+    killed_worker_count: int = 0  # Those that were reclaimed or lost.
 
 
 class Node(Struct):
@@ -292,6 +297,8 @@ class Work(Struct, frozen=True, order=True):
 
     completed_slot_s: float = 0.0
     killed_slot_s: float = 0.0
+    worker_slot_s: float = 0.0
+    killed_worker_count: int = 0
 
 
 class Event(Struct):
@@ -304,7 +311,9 @@ class Event(Struct):
     detail: str
     user: str | None = None  # Of `owner`.
     work: Work | None = None  # Of the kind "work".
-    overdue_s: dict[str, float] = {}  # By node: how long before `time` its grant had expired, in an outage.
+    # By node: how long before `time` its notice period had ended, or its grant had expired in an outage.
+    overdue_s: dict[str, float] = {}
+    notice_s: float = 0.0  # The longest notice period that this end of ownership begins.
 
 
 class Status(Struct, kw_only=True):
@@ -312,7 +321,7 @@ class Status(Struct, kw_only=True):
     term: int
     node_count: int
     node_counts: dict[str, int]  # By node state.
-    urgent_available_node_count: int
+    urgent_available_node_count: int  # With the reservations and the quota of a caller who may request them.
     urgent_headroom_nodes: int
     loaned_node_count: int
     service_host_count: int

@@ -47,6 +47,7 @@ from nodelease.scheduler.owners import (
 )
 from nodelease.scheduler.ownership.invariants import check_invariants
 from nodelease.scheduler.ownership.node_records import build_record
+from nodelease.scheduler.ownership.notices import recover_notices
 from nodelease.scheduler.planner import Planner
 from nodelease.scheduler.planning.results import Scope
 from nodelease.scheduler.records import Record
@@ -96,6 +97,7 @@ class Scheduler:
         check_invariants(ledger)
         runs.recover_runs(ledger)
         handoff.recover_handoffs(ledger)
+        recover_notices(ledger)
         reservations.recover_reservations(ledger)
         for node in ledger.iterate_unowned_nodes():
             drains.set_fault_timer(ledger, node)

@@ -7,6 +7,7 @@ from nodelease.protocol.allocation import NodeCost, OfferKind
 from nodelease.protocol.clock import PeerClock
 from nodelease.protocol.identifiers import format_owner
 from nodelease.protocol.node import NodeDescription, NodeReport, NodeSize
+from nodelease.protocol.resources import Work
 from nodelease.protocol.service_host import PilotProcess
 from nodelease.scheduler.ownership.states import (
     DISCONNECTED,
@@ -25,7 +26,7 @@ class Node:
     name: str
     description: NodeDescription
     state: OwnershipState  # Only `ownership/transitions.py` writes it.
-    notice_epoch: int | None = None  # Of a fence that may have begun a notice period, until its proof.
+    has_open_notice: bool = False  # No event has the end of its former owner's notice period yet.
     # Only `Ledger` writes the next four.
     quarantine: Quarantine | None = DISCONNECTED
     may_rejoin: bool = False  # Its quarantine is younger than `REJOIN_WAIT_S`.
@@ -132,6 +133,10 @@ class Pilot:
     @property
     def regular_node_count(self) -> int:
         return len(self.nodes) - len(self.loaned_nodes)
+
+    @property
+    def work(self) -> Work:
+        return Work(*(getattr(self.record, name) for name in Work.__struct_fields__))
 
 
 @dataclass(slots=True, eq=False)

@@ -22,7 +22,7 @@ from nodelease.scheduler.losses import LossMeter
 from nodelease.scheduler.node_index import NodeIndex
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.outbox import Outbox, PeerRole
-from nodelease.scheduler.ownership.states import DISCONNECTED, Drain, Granted, Quarantine
+from nodelease.scheduler.ownership.states import DISCONNECTED, Drain, Fenced, Granted, Quarantine
 from nodelease.scheduler.planning.demands import (
     Demand,
     DemandKind,
@@ -103,6 +103,8 @@ class Ledger:
         self.stopping_runs: dict[str, Run] = {}  # By each node of their `stopping_ranks`.
         self.syncing_runs: dict[str, dict[str, Run]] = {}  # By each node of their `syncing_ranks`, and owner.
         self.run_summaries: dict[tuple[str, str], RunSummary] = {}  # By owner and user.
+        self.notice_proof_times_s: dict[Node, float] = {}  # Of the open notices; infinite until the proof.
+        self.notice_record_time_s = math.inf
         self.node_sizes: list[NodeSize] = []  # The largest of this term, also of nodes that have left.
         # Planning.
         self.availability = node_index.availability
@@ -259,9 +261,11 @@ class Ledger:
         user: str | None = None,
     ) -> None:
         names = [node.name for node in nodes]
-        overdue_s = {}
+        overdue_s, kill_time_s = {}, self.now_s
         if kind in OWNERSHIP_END_KINDS:
             for name in names:
+                if (node := self.nodes.get(name)) and node.has_open_notice and isinstance(node.state, Fenced):
+                    kill_time_s = max(kill_time_s, node.state.kill_time_s)
                 self.outbox.revoked_nodes.pop(name, None)
                 if name in self.outbox.overdue_s:
                     overdue_s[name] = self.outbox.overdue_s.pop(name)
@@ -270,6 +274,7 @@ class Ledger:
         event = EventRecord(
             self.issue_sequence(), self.now_s, kind, owner, names, epoch, detail, user, work, overdue_s
         )
+        event.notice_s = round(kill_time_s - self.now_s, 3)
         self.events.append(event)
         self.save(event)
         self.outbox.topics[EVENTS_TOPIC] = None

@@ -20,6 +20,7 @@ from nodelease.scheduler.owners.supervision import (
     end_exited_ranks,
     record_rank_loss,
 )
+from nodelease.scheduler.ownership.notices import apply_notice_proof
 from nodelease.scheduler.ownership.states import (
     DISCONNECTED,
     LOST_COMMAND,
@@ -31,7 +32,6 @@ from nodelease.scheduler.ownership.states import (
     Revoked,
 )
 from nodelease.scheduler.ownership.transitions import (
-    MIN_OVERDUE_S,
     SIGTERM,
     AcceptProof,
     DiscardProof,
@@ -46,7 +46,6 @@ RENEWAL_FRACTION = 0.75  # A node lease is renewed when less than this fraction 
 ESTIMATE_TOLERANCE_S = 0.05  # The same estimate moves by the delay of its report.
 REFRESH_FRACTION = 0.05
 MIN_REFRESHED_DURATION_S = 300.0
-MIN_RECORDED_NOTICE_S = 1.0  # A handoff whose processes exit at the signal has no further event to commit.
 NOT_CLEAN = "processes of the former owner remain after SIGKILL"
 
 
@@ -159,8 +158,6 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     apply_leave_time(ledger, node, report)
     was_clean, previous_empty_time_s = node.is_clean, node.expected_empty_time_s
     if isinstance(node.state, Revoked):
-        if heard_time_s == -math.inf and report.epoch and report.state != "clean":
-            node.notice_epoch = node.state.epoch  # A notice that began in an earlier term may not have ended.
         _apply_proof(ledger, node, report)
     node.expected_empty_time_s = (
         -math.inf if report.exit_estimate_s is None else ledger.now_s + report.exit_estimate_s
@@ -232,26 +229,13 @@ def _apply_proof(ledger: Ledger, node: Node, report: NodeReport) -> None:
     is_proof = report.state == "clean" and report.epoch == node.state.epoch
     if is_proof and not node.is_clean:
         apply_event(ledger, node, AcceptProof(report.epoch))
-        _record_notice_end(ledger, node)
+        apply_notice_proof(ledger, node)
         if node.demand_id is None:
             ledger.request_plan()
     elif node.is_clean and not is_proof:
         apply_event(ledger, node, DiscardProof())
         ledger.withhold_node(node)
         ledger.request_plan()
-
-
-def _record_notice_end(ledger: Ledger, node: Node) -> None:
-    """Record that the former owner's processes have outlived the fence. A step's nodes share one event."""
-    state, notice_epoch, node.notice_epoch = node.state, node.notice_epoch, None
-    if not isinstance(state, Revoked) or state.epoch != notice_epoch:
-        return
-    if min(ledger.now_s, state.kill_time_s) - state.signal_time_s > MIN_RECORDED_NOTICE_S:
-        if ledger.events[-1].kind != "emptied" or ledger.events[-1] not in ledger.outbox.records:
-            ledger.record_event("emptied", None, detail="the notice period has ended")
-        ledger.events[-1].nodes.append(node.name)
-        if (overdue_s := ledger.now_s - state.kill_time_s) > MIN_OVERDUE_S:
-            ledger.events[-1].overdue_s[node.name] = round(overdue_s, 3)
 
 
 def _is_running_lost_command(ledger: Ledger, node: Node) -> bool:

@@ -46,6 +46,19 @@ def _are_urgent_proofs_arriving(ledger: Ledger) -> bool:
     )
 
 
+def _drop_surplus_preferences(ledger: Ledger) -> None:
+    """A plan counts a pilot's preferred nodes as its own, so it may prefer only as many as it lacks.
+
+    After a resize, or a regrowth on other nodes, it keeps those that return first.
+    """
+    for pilot in ledger.running_pilots.values():
+        missing_count = max(0, pilot.record.spec.nodes - pilot.regular_node_count)
+        if len(pilot.preferred_nodes) > missing_count:
+            nodes = sorted(pilot.preferred_nodes, key=lambda n: (not n.is_usable, n.end_time_s, not n.offer))
+            for node in nodes[missing_count:]:
+                ledger.set_preferred_pilot(node, None)
+
+
 class Planner:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
@@ -136,6 +149,8 @@ class Planner:
             ledger.stale_scopes.discard(scope)
             ledger.due_scopes.discard(scope)
             return
+        if scope == Scope.ALL:
+            _drop_surplus_preferences(ledger)
         plan = compute_plan(ledger, scope)
         apply_plan(ledger, plan)
         ledger.stale_scopes.difference_update(scopes)

@@ -90,6 +90,7 @@ class NodeRecord(StoredRecord):
     signal_time_s: float = 0.0
     kill_time_s: float = 0.0
     signal_number: int = 15
+    has_open_notice: bool = False
 
     @property
     def key(self) -> str:
@@ -123,6 +124,8 @@ class PilotRecord(StoredRecord):
     task_counts: dict[str, int] = {}
     killed_slot_s: float = 0.0
     completed_slot_s: float = 0.0
+    worker_slot_s: float = 0.0
+    killed_worker_count: int = 0
     wait_reason: str = ""
     start_call_ids: list[str] = []  # Of the latest calls that have queued it. A retry of one starts nothing.
     closed_time_s: float = 0.0  # When its process was last ended for lack of use.
@@ -290,6 +293,7 @@ class EventRecord(StoredRecord):
     user: str | None = None
     work: Work | None = None
     overdue_s: dict[str, float] = {}
+    notice_s: float = 0.0
 
     @property
     def key(self) -> str:

@@ -6,18 +6,17 @@ from collections.abc import Iterator
 from typing import Literal
 
 from nodelease.protocol import resources
-from nodelease.protocol.resources import NodeState
+from nodelease.protocol.resources import NodeState, Principal, RankState
 from nodelease.protocol.version import VERSION
 from nodelease.scheduler.batch_pool.pool import list_pool_warnings
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.incarnations import list_live_hosts
-from nodelease.scheduler.owners.limits import count_urgent_nodes
+from nodelease.scheduler.owners.limits import count_urgent_available_nodes, count_urgent_nodes
 from nodelease.scheduler.owners.planned_starts import explain_wait, get_planned_start
 from nodelease.scheduler.owners.run_history import truncate_argv
 from nodelease.scheduler.ownership.states import Owned
 from nodelease.scheduler.planning.backfill import list_head_nodes
-from nodelease.scheduler.planning.plan import count_urgent_available_nodes
 from nodelease.scheduler.records import EventRecord, ReservationRecord, RunRecord, UrgentRecord
 
 NO_SERVICE_HOST = "no service host is connected; start one with `nodelease agent run --service`"
@@ -160,6 +159,8 @@ class LedgerView:
             wait_reason=record.wait_reason or None,
             killed_slot_s=record.killed_slot_s,
             completed_slot_s=record.completed_slot_s,
+            worker_slot_s=record.worker_slot_s,
+            killed_worker_count=record.killed_worker_count,
             planned_start_time=self._get_planned_start(pilot),
             start_time=self._convert_optional_time(record.start_time_s),
             end_time=self._convert_optional_time(record.end_time_s),
@@ -172,12 +173,17 @@ class LedgerView:
         resource.is_interrupted = run.record.reported_state == "interrupted"
         return resource
 
+    def _get_quarantine_reason(self, node_name: str, state: RankState) -> str | None:
+        node = self._ledger.nodes.get(node_name) if state in ("starting", "running") else None
+        return node.quarantine.reason if node and node.quarantine else None
+
     def _create_run_resource(self, run: Run, *, with_ranks: bool) -> resources.UrgentRequest | resources.Job:
         record, spec = run.record, run.record.spec
         output_errors = map(record.output_errors.get, itertools.count())
         step_counts = (_count_steps(run.nodes.get(name)) for name in record.nodes)
+        quarantine_reasons = map(self._get_quarantine_reason, record.nodes, record.rank_states)
         kill_reasons = {index: text for text, indices in record.kill_reasons.items() for index in indices}
-        details = (output_errors, step_counts, map(kill_reasons.get, itertools.count()))
+        details = (output_errors, step_counts, map(kill_reasons.get, itertools.count()), quarantine_reasons)
         ranks = zip(itertools.count(), record.nodes, record.rank_states, record.exit_codes, *details)
         common = resources.Run(
             id=spec.id,
@@ -280,9 +286,11 @@ class LedgerView:
             record.user,
             record.work,
             record.overdue_s,
+            record.notice_s,
         )
 
-    def build_status(self, leader_name: str) -> resources.Status:
+    def build_status(self, leader_name: str, requester: Principal | None = None) -> resources.Status:
+        """`requester` is a caller who may make urgent requests."""
         ledger = self._ledger
         task_counts: Counter[str] = Counter()
         for pilot in ledger.pilots.values():
@@ -293,7 +301,7 @@ class LedgerView:
             term=ledger.term,
             node_count=len(ledger.nodes),
             node_counts=self._count_node_states(),
-            urgent_available_node_count=count_urgent_available_nodes(ledger),
+            urgent_available_node_count=count_urgent_available_nodes(ledger, requester),
             urgent_headroom_nodes=ledger.get_headroom(),
             loaned_node_count=sum(len(pilot.loaned_nodes) for pilot in ledger.running_pilots.values()),
             service_host_count=len(list_live_hosts(ledger)),

@@ -180,4 +180,6 @@ class TaskWorkload:
             queue.completed_slot_s,
             list_minimal_sizes(self._list_waiting_sizes()),
             self._wait_reason[1] if queue.counts["queued"] else "",
+            queue.worker_slot_s,
+            queue.killed_worker_count,
         )

@@ -56,6 +56,8 @@ class _State(Struct):
     call_stop_ids: list[tuple[str, int]] = []  # Oldest first, as is the next.
     accepted_calls: list[AcceptedCall] = []
     used_directories: list[int] = []  # `UsedDirectories.hashes`.
+    worker_slot_s: float = 0.0
+    killed_worker_count: int = 0
 
 
 class _SavedList(Struct, array_like=True):
@@ -125,6 +127,7 @@ class SnapshotWriter:
         state.call_stop_ids = list(queue.call_stop_ids.items())
         state.accepted_calls = list(queue.accepted_calls.by_call_id.values())
         state.used_directories = list(queue.used_directories.hashes)
+        state.worker_slot_s, state.killed_worker_count = queue.worker_slot_s, queue.killed_worker_count
         self._state = Raw(ENCODER.encode(state))
         self._list_lengths = list(map(len, queue.paged_lists))
         saved_stop_id = queue.blocks.saved[-1].stop_id if queue.blocks.saved else 1
@@ -221,6 +224,7 @@ async def restore_queue(snapshot: Snapshot, source: PageSource) -> TaskQueue:
     queue = TaskQueue(source, state.states)
     queue.next_id, queue.counts = state.next_id, state.counts
     queue.killed_slot_s, queue.completed_slot_s = state.killed_slot_s, state.completed_slot_s
+    queue.worker_slot_s, queue.killed_worker_count = state.worker_slot_s, state.killed_worker_count
     queue.sessions = {(record.node, record.epoch): record for record in state.sessions}
     queue.incomplete_output_ids = state.incomplete_output_ids
     queue.unlocated_task_ids = state.unlocated_task_ids

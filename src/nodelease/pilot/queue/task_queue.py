@@ -116,7 +116,8 @@ class TaskQueue:
         self.generation_base = self.restored_stop_id = 0  # Of the latest `Restored`, and `next_id` then.
         # From a restore to the next admission: attempts that the log lacks may still be running.
         self.may_have_unlogged_attempts = False
-        self.killed_slot_s = 0.0
+        self.killed_slot_s = self.worker_slot_s = 0.0
+        self.killed_worker_count = 0
         self.completed_slot_s = 0.0
         self.position = 0  # The number of records and barriers that this process has appended.
         self.committed_position = 0
@@ -410,6 +411,8 @@ class TaskQueue:
     def _record_duration(self, entry: Entry, outcome: Outcome) -> None:
         spec, kind, duration_s = entry.spec, outcome.kind, outcome.duration_s
         if POOL_VARIABLE in spec.environment:
+            self.worker_slot_s += spec.slots * duration_s
+            self.killed_worker_count += kind in ("reclaimed", "lost")
             return  # Only the worker's own system knows which part of its run time was completed work.
         if kind == "exited":
             self.completed_slot_s += spec.slots * duration_s

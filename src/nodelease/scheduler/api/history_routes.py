@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import AsyncIterator
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import UNSET, Meta
 
 from nodelease.api.endpoints import Index, Wait
 from nodelease.protocol.errors import InvalidInputError, NotFoundError, UnavailableError
@@ -96,16 +96,23 @@ class HistoryRoutes:
             return await event_log.get_node_history(name, at, with_archive=with_archive)
 
     async def list_returns(self, call: Call) -> list[NodeReturn]:
-        """Who got each node of the request next, and when. Empty once its grant's event is archived."""
+        """Who next got each node that the request took from a pilot. Empty once that is archived."""
         owner, view = call.get_run(is_read=True).owner, call.view
         returns: list[NodeReturn] = []
+        reclaimed_names: set[str] = set()
         held_names: set[str] = set()
         async with self._lock_event_log(call):
             async for event in iterate_paced(list(call.scheduler.ledger.events)):
-                if event.kind not in GRANT_KINDS:
+                if event.kind == "reclaimed" and event.detail == f"for {owner}":
+                    reclaimed_names.update(event.nodes)
+                elif event.kind == "swapped" and event.nodes[0] in reclaimed_names:
+                    reclaimed_names.symmetric_difference_update(event.nodes)
+                elif event.kind == "reclaim_withdrawn":
+                    reclaimed_names.difference_update(event.nodes)
+                elif event.kind not in GRANT_KINDS:
                     continue
-                if event.owner == owner:
-                    held_names.update(event.nodes)
+                elif event.owner == owner:
+                    held_names.update(reclaimed_names.intersection(event.nodes))
                 elif held_names and (names := [name for name in event.nodes if name in held_names]):
                     held_names.difference_update(names)
                     returns.append(NodeReturn(event.owner or "", names, view.build_event(event).time))
@@ -118,6 +125,10 @@ class HistoryRoutes:
         if since is not None and until is not None and since > until:
             raise InvalidInputError("$since is after $until", since=since, until=until)
         async with self._lock_event_log(call) as event_log:
-            return await event_log.get_usage(
+            report = await event_log.get_usage(
                 since, until, None if call.sees_all_users else call.principal.user
             )
+        for usage in (*report.users, *report.allocations):
+            if usage.killed_slot_s is None:  # A client of release 0.5.0 cannot decode null.
+                usage.killed_slot_s = UNSET  # type: ignore[assignment]
+        return report

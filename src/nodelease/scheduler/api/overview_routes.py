@@ -27,35 +27,40 @@ class OverviewRoutes:
     def __init__(self, health: Health) -> None:
         self._health = health
         self._lock = asyncio.Lock()
-        self._overviews: dict[str | None, tuple[Overview, float]] = {}  # By user, with the time of expiry.
+        self._overviews: dict[Principal | None, tuple[Overview, float]] = {}  # With the time of expiry.
         self._node_rows: list[tuple[str, NodeState, str | None, bool]] = []
         self._node_rows_expiry_s = -math.inf
 
     async def get_status(self, call: Call) -> Status:
-        return self._add_warnings(call.view.build_status(call.replica.name), call.principal)
+        return self._add_warnings(_build_status(call), call.principal)
 
     def _add_warnings(self, status: Status, principal: Principal) -> Status:
         return replace(status, warnings=[*status.warnings, *self._health.list_warnings(principal)])
 
     async def get_overview(self, call: Call, with_nodes: bool = True) -> Overview:
         """What the dashboard shows. It is at most a second old; `nodes` a second for each 20,000 of them."""
-        user = None if call.sees_all_users else call.principal.user
+        caller = None if call.principal.role == "viewer" else call.principal
         async with self._lock:
             now_s = read_clock_s()
             self._overviews = {key: entry for key, entry in self._overviews.items() if entry[1] > now_s}
-            if user not in self._overviews:
-                self._overviews[user] = (await _build_overview(call), now_s + OVERVIEW_LIFETIME_S)
+            if caller not in self._overviews:
+                self._overviews[caller] = (await _build_overview(call), now_s + OVERVIEW_LIFETIME_S)
             if with_nodes and now_s >= self._node_rows_expiry_s:
                 self._node_rows = [row async for row in iterate_paced(call.view.iterate_node_rows())]
                 lifetime_s = max(OVERVIEW_LIFETIME_S, len(self._node_rows) / NODE_ROWS_PER_S)
                 self._node_rows_expiry_s = now_s + lifetime_s
-            overview = self._overviews[user][0]
+            overview = self._overviews[caller][0]
         return replace(
             overview,
             status=self._add_warnings(overview.status, call.principal),
             nodes=self._node_rows if with_nodes else [],
             principal=call.principal,
         )
+
+
+def _build_status(call: Call) -> Status:
+    may_request = call.principal.role in ("urgent", "admin")
+    return call.view.build_status(call.replica.name, call.principal if may_request else None)
 
 
 async def _build_overview(call: Call) -> Overview:
@@ -65,7 +70,7 @@ async def _build_overview(call: Call) -> Overview:
     async def build_runs(runs: list[Run]) -> list[Any]:
         return [replace(view.build_run(run, with_ranks=False), nodes=[]) async for run in iterate_paced(runs)]
 
-    status = view.build_status(call.replica.name)
+    status = _build_status(call)
     pilots = _select_pilots(pilot for pilot in ledger.pilots.values() if call.is_visible(pilot.record.user))
     runs = [
         run async for run in iterate_paced(list(ledger.runs.values())) if call.is_visible(run.record.user)

@@ -9,7 +9,7 @@ from typing import Literal, Self, cast
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, astuple, replace
 
 from nodelease.protocol.history import Ownership, Usage, UsageReport
 from nodelease.protocol.identifiers import OwnerKind
@@ -20,10 +20,23 @@ from nodelease.scheduler.records import OWNERSHIP_END_KINDS
 UsageKey = tuple[str, OwnerKind, str]  # User, kind, and the name of a pilot or "".
 UNKNOWN_USER = "unknown"  # Of an event that release 0.1.0 recorded.
 GRANT_KINDS = ("granted", "regrow_confirmed", "grow_confirmed", "loan_confirmed")
-_AMOUNT_FIELDS = ("node_s", "completed_slot_s", "killed_slot_s")
+_AMOUNT_FIELDS = ("node_s", *Work.__struct_fields__)
 _SLICE_NODE_COUNT = 1000
 _MIN_WALL_STEP_S = 1.0  # A smaller change of the offset may be the time that a failover has lost.
 _MIN_CLOCK_STEP_S = 0.1  # A smaller change of the offset is jitter between the readings of two clocks.
+
+
+class UsageTotals(Struct, kw_only=True):
+    """The stored form of a `Usage`. Its `killed_slot_s` is the measured part."""
+
+    user: str
+    kind: OwnerKind | None = None
+    pilot: str | None = None
+    node_s: float = 0.0
+    completed_slot_s: float = 0.0
+    killed_slot_s: float = 0.0
+    worker_slot_s: float = 0.0
+    killed_worker_count: int = 0
 
 
 class _Checkpoint(Struct):
@@ -33,11 +46,12 @@ class _Checkpoint(Struct):
     start_sequence: int
     start_time: float
     ownerships: list[tuple[Ownership, list[str]]]
-    usage: list[Usage]
+    usage: list[UsageTotals]
     work: dict[str, Work]
     unix_offset_s: float | None = None
     clock_id: int = 0
     wall_steps: list[tuple[int, float]] = []
+    remaining_notice_s: float = 0.0
 
 
 class History:
@@ -50,7 +64,8 @@ class History:
         self.work: dict[str, Work] = {}  # The latest totals, by owner.
         self.clock_id = 0  # Of the cluster time that the offset refers to.
         self._wall_steps: list[tuple[int, float]] = []  # Of the wall clock, each after a sequence number.
-        self._usage: dict[UsageKey, Usage] = {}  # Without open ownerships.
+        self.notice_end_time = start_time  # The latest end of any notice period that has begun.
+        self._usage: dict[UsageKey, UsageTotals] = {}  # Without open ownerships.
 
     def encode(self) -> bytes:
         names_by_ownership: dict[Ownership, list[str]] = {}
@@ -82,6 +97,7 @@ class History:
             self._unix_offset_s,
             self.clock_id,
             self._wall_steps,
+            self.notice_end_time - self.time,
         )
 
     @classmethod
@@ -114,6 +130,7 @@ class History:
         history = cls(checkpoint.start_sequence, checkpoint.start_time, checkpoint.unix_offset_s)
         history.clock_id, history._wall_steps = checkpoint.clock_id, checkpoint.wall_steps
         history.sequence, history.time, history.work = checkpoint.sequence, checkpoint.time, checkpoint.work
+        history.notice_end_time = checkpoint.time + checkpoint.remaining_notice_s
         history.ownerships = {name: ownership for ownership, names in checkpoint.ownerships for name in names}
         history._usage = {(u.user, cast(OwnerKind, u.kind), u.pilot or ""): u for u in checkpoint.usage}
         return history
@@ -131,6 +148,7 @@ class History:
             )
         elif event.kind in OWNERSHIP_END_KINDS:
             self.apply_expiries(event, self.time)
+            self.notice_end_time = max(self.notice_end_time, self.time + event.notice_s)
             self._end_ownerships(event.nodes, None if event.kind == "revoked" else reason)
         elif event.kind == "emptied":
             self.extend_ownerships(event, event.nodes, self.time)
@@ -156,14 +174,14 @@ class History:
         """A new leader may know smaller totals than its predecessor has recorded; they are ignored."""
         if self.is_work_new(owner, work):
             previous, usage = self.work.get(owner, Work()), _get_usage(self._usage, owner, user)
-            usage.completed_slot_s += work.completed_slot_s - previous.completed_slot_s
-            usage.killed_slot_s += work.killed_slot_s - previous.killed_slot_s
-            self.work[owner] = work
+            self.work[owner] = work = Work(*map(max, astuple(work), astuple(previous)))
+            for field in Work.__struct_fields__:
+                setattr(usage, field, getattr(usage, field) + getattr(work, field) - getattr(previous, field))
 
     def is_work_new(self, owner: str, work: Work) -> bool:
         return work > self.work.get(owner, Work())
 
-    def compute_usage(self, time: float) -> dict[UsageKey, Usage]:
+    def compute_usage(self, time: float) -> dict[UsageKey, UsageTotals]:
         """Return the usage from `start_time` until `time`, which is not before the latest applied event."""
         usage = {key: replace(value) for key, value in self._usage.items()}
         for ownership, node_count in Counter(self.ownerships.values()).items():
@@ -234,26 +252,36 @@ def _shift_times(checkpoint: _Checkpoint, step_s: float) -> None:
         checkpoint.ownerships[index] = (ownership, names)
 
 
-def _get_usage(usage: dict[UsageKey, Usage], owner: str, user: str) -> Usage:
+def _get_usage(usage: dict[UsageKey, UsageTotals], owner: str, user: str) -> UsageTotals:
     kind_name, _, name = owner.partition(":")
     kind, pilot = cast(OwnerKind, kind_name), name if kind_name == "pilot" else ""
-    return usage.setdefault((user, kind, pilot), Usage(user=user, kind=kind, pilot=pilot or None))
+    return usage.setdefault((user, kind, pilot), UsageTotals(user=user, kind=kind, pilot=pilot or None))
 
 
 def build_usage_report(
-    start_time: float, end_time: float, before: Mapping[UsageKey, Usage], after: Mapping[UsageKey, Usage]
+    start_time: float,
+    end_time: float,
+    before: Mapping[UsageKey, UsageTotals],
+    after: Mapping[UsageKey, UsageTotals],
 ) -> UsageReport:
     """Return the difference of two results of `compute_usage`."""
-    users: dict[str, Usage] = {}
+    users: dict[str, UsageTotals] = {}
     allocations = []
     for key, usage in sorted(after.items()):
         amounts = {
-            field: round(getattr(usage, field) - getattr(before.get(key), field, 0.0), 3)
+            field: round(getattr(usage, field) - getattr(before.get(key), field, 0), 3)
             for field in _AMOUNT_FIELDS
         }
         if any(amounts.values()):
             allocations.append(replace(usage, **amounts))
-            total = users.setdefault(usage.user, Usage(user=usage.user))
+            total = users.setdefault(usage.user, UsageTotals(user=usage.user))
             for field, amount in amounts.items():
                 setattr(total, field, round(getattr(total, field) + amount, 3))
-    return UsageReport(start_time, end_time, list(users.values()), allocations)
+    return UsageReport(
+        start_time, end_time, list(map(_build_usage, users.values())), list(map(_build_usage, allocations))
+    )
+
+
+def _build_usage(totals: UsageTotals) -> Usage:
+    usage = Usage(**asdict(totals), measured_killed_slot_s=totals.killed_slot_s)
+    return replace(usage, killed_slot_s=None) if totals.killed_worker_count else usage

@@ -14,11 +14,10 @@ from typing import cast
 from msgspec.structs import replace
 
 from nodelease.protocol.errors import NodeleaseError, NotFoundError, UnavailableError
-from nodelease.protocol.history import NodeHistory, Ownership, Usage, UsageReport
-from nodelease.protocol.resources import Event, Work
-from nodelease.scheduler.entities import Pilot
+from nodelease.protocol.history import NodeHistory, Ownership, UsageReport
+from nodelease.protocol.resources import Event
 from nodelease.scheduler.events.archive import EventArchive, KeyValueStore, Segment, SegmentName
-from nodelease.scheduler.events.history import GRANT_KINDS, History, UsageKey, build_usage_report
+from nodelease.scheduler.events.history import GRANT_KINDS, History, UsageKey, UsageTotals, build_usage_report
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.pacing import iterate_paced
 from nodelease.scheduler.records import CHECKPOINT_KEY, CheckpointRecord, Record
@@ -35,7 +34,7 @@ FIRST_WORK_DELAY_S = 10.0  # From an election until those events, so that the pi
 MAX_KEPT_NODE_NAME_COUNT = 2_000_000  # In the ledger's events, which a new leader loads.
 SEGMENT_NODE_NAME_COUNT = 200_000
 EXPIRY_LOOKAHEAD_S = 60.0  # After an outage, the next leader ends the expired grants within this time.
-NOTICE_LOOKAHEAD_S = 900.0  # `usage` searches at least this far after a bound for the end of a notice.
+NOTICE_LOOKAHEAD_S = 900.0  # `usage` searches this far after the kill time for the event of a notice's end.
 HISTORY_EVENT_COUNT = 100  # The newest events of a node, which its history covers at least.
 
 ValueDecoder = Callable[[Mapping[str, bytes]], list[Record]]
@@ -67,7 +66,7 @@ class EventLog:
         ledger = self._ledger
         history = History(ledger.counters.sequence, round(time.time(), 3), self._create_view().unix_offset_s)
         history.clock_id = ledger.clock_id
-        history.work = {pilot.owner: _get_work(pilot) for pilot in ledger.pilots.values()}
+        history.work = {pilot.owner: pilot.work for pilot in ledger.pilots.values()}
         for owner, holder in ledger.owners.items():
             for name, node in holder.nodes.items():
                 reason = f"{'loan' if node.loan else 'grant'} before the start of the history"
@@ -104,10 +103,12 @@ class EventLog:
             if record.work is not None and record.sequence > self._history.start_sequence:
                 history.apply_event(view.build_event(record))
         for pilot in self._ledger.pilots.values():
-            if history.is_work_new(pilot.owner, work := _get_work(pilot)):
+            if history.is_work_new(pilot.owner, work := pilot.work):
                 detail = (
                     f"{work.completed_slot_s:.0f} slot-seconds completed, {work.killed_slot_s:.0f} killed"
                 )
+                if work.worker_slot_s:
+                    detail += f", {work.worker_slot_s:.0f} of workers"
                 self._ledger.record_event("work", pilot.owner, detail=detail, work=work)
         await self._wait_for_commit()
 
@@ -225,36 +226,21 @@ class EventLog:
 
     async def _replay_events(self, unix_time: float | None, view: LedgerView) -> History:
         history, events = await self._open_log_at(unix_time, view)
-        stop_time, lookahead_s = math.inf, NOTICE_LOOKAHEAD_S
+        stop_time = math.inf
         regranted_names: set[str] = set()
         async for event in events:
             if unix_time is None or (event.time <= unix_time and stop_time == math.inf):
                 history.apply_event(event)
                 continue
-            if stop_time == math.inf:
-                lookahead_s = max(lookahead_s, self._get_remaining_notice_s(history, unix_time))
             if event.kind in GRANT_KINDS:
                 regranted_names.update(event.nodes)
             elif event.kind == "emptied":
                 history.extend_ownerships(event, set(event.nodes) - regranted_names, unix_time)
             if event.time <= (stop_time := min(stop_time, event.time + EXPIRY_LOOKAHEAD_S)):
                 history.apply_expiries(event, unix_time)
-            elif event.time > unix_time + lookahead_s:
+            elif event.time > max(unix_time, history.notice_end_time) + NOTICE_LOOKAHEAD_S:
                 break
         return history
-
-    def _get_remaining_notice_s(self, history: History, unix_time: float) -> float:
-        """Return how long after `unix_time` the proof of a notice that has begun by then may follow."""
-        notices_s = {
-            pilot.owner: pilot.record.spec.notice_s + EXPIRY_LOOKAHEAD_S
-            for pilot in self._ledger.pilots.values()
-        }
-        end_times = (
-            ownership.end_time + notices_s.get(ownership.owner, 0.0)
-            for ownership in history.ownerships.values()
-            if ownership.end_time is not None
-        )
-        return max(end_times, default=unix_time) - unix_time
 
     @property
     def has_archive(self) -> bool:
@@ -349,12 +335,12 @@ class EventLog:
         history = await self._replay_events(until, view)
         if until is None:
             for pilot in self._ledger.pilots.values():
-                history.apply_work(pilot.owner, pilot.record.user, _get_work(pilot))
+                history.apply_work(pilot.owner, pilot.record.user, pilot.work)
         end_time = max(now, history.time) if until is None else until
         after = {
             key: usage for key, usage in history.compute_usage(end_time).items() if user in (None, key[0])
         }
-        before: dict[UsageKey, Usage] = {}
+        before: dict[UsageKey, UsageTotals] = {}
         start_time = min(max(since or 0.0, history.start_time), end_time)
         if start_time > history.start_time:
             before = (await self._replay_events(start_time, view)).compute_usage(start_time)
@@ -367,10 +353,6 @@ def _is_after(after: int, last_sequence: int, _: float) -> bool:
 
 def _is_among_newest(segment_count: int, indexes: Iterator[int], *_: float) -> bool:
     return next(indexes) < segment_count
-
-
-def _get_work(pilot: Pilot) -> Work:
-    return Work(pilot.record.completed_slot_s, pilot.record.killed_slot_s)
 
 
 def _format_time(unix_time: float) -> str:

@@ -194,16 +194,35 @@ def _get_urgent_quota(ledger: Ledger, principal: Principal) -> int | None:
     return max((site_count + 1) // 2, ledger.policy.get_headroom(site_count))
 
 
-def _check_urgent_quota(
-    ledger: Ledger, user: str, quota: int, time_s: float, held_count: int, node_count: int = 0
-) -> None:
-    """An extension adds a `node_count` of 0. The reservations of `user` at `time_s` raise `quota`."""
+def count_urgent_available_nodes(ledger: Ledger, requester: Principal | None) -> int:
+    """Return how many nodes a short request could get now. Without `requester`: no reservation, no quota."""
+    schedule, now_s = create_schedule(ledger, Scope.URGENT), ledger.now_s
+    timeline = schedule.timeline
+    with schedule.reservations.lift_reservations(requester.user if requester else ""):
+        count = sum(timeline.count_by_pool(timeline.list_all_pools(), now_s, now_s).values())
+    if requester is None or (quota := _get_urgent_quota(ledger, requester)) is None:
+        return count
+    runs = _list_open_requests(ledger, requester.user)
+    uses = (_compute_quota_use(ledger, run, run.record.spec.walltime_s) for run in runs)
+    held_count = sum(use.node_count for use in uses if use.start_time_s <= now_s)
+    return max(0, min(count, _raise_quota(ledger, requester.user, quota, now_s) - held_count))
+
+
+def _raise_quota(ledger: Ledger, user: str, quota: int, time_s: float) -> int:
+    """Return `quota`, or the nodes that `user` has reserved at `time_s` if they are more."""
     reserved_count = sum(
         record.spec.nodes
         for record in ledger.reservations.values()
         if record.spec.user == user and record.start_time_s <= time_s < record.end_time_s
     )
-    if held_count + node_count > max(quota, reserved_count):
+    return max(quota, reserved_count)
+
+
+def _check_urgent_quota(
+    ledger: Ledger, user: str, quota: int, time_s: float, held_count: int, node_count: int = 0
+) -> None:
+    """An extension adds a `node_count` of 0."""
+    if held_count + node_count > _raise_quota(ledger, user, quota, time_s):
         raise ForbiddenError(
             f"{'$nodes and ' if node_count else ''}the {held_count} nodes of open requests exceed "
             f"$urgent_node_quota of user {user!r}; ask for a token with a larger one",

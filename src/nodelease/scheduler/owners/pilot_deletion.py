@@ -9,7 +9,6 @@ import math
 
 from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import ConflictError, UnavailableError
-from nodelease.protocol.resources import Work
 from nodelease.scheduler.entities import Pilot, Seal
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.incarnations import DELETION_TOPIC, end_incarnation
@@ -140,7 +139,7 @@ def list_deletable_pilots(ledger: Ledger) -> list[Pilot]:
 def remove_pilot(ledger: Ledger, pilot: Pilot) -> None:
     """Forget a deleted pilot whose data is gone. Its name is free again."""
     record, counters = pilot.record, ledger.counters
-    ledger.record_event("deleted", pilot.owner, work=Work(record.completed_slot_s, record.killed_slot_s))
+    ledger.record_event("deleted", pilot.owner, work=pilot.work)
     counters.deleted_incarnation = max(counters.deleted_incarnation, record.incarnation_number)
     ledger.timers.cancel(f"lease/{pilot.name}")
     del ledger.pilots[pilot.name], ledger.owners[pilot.owner]

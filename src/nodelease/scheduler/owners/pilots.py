@@ -282,6 +282,7 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
         # These figures are for display, so they are stored only with the record's next change.
         record.task_counts, record.wait_reason = renew.task_counts, renew.wait_reason
         record.killed_slot_s, record.completed_slot_s = renew.killed_slot_s, renew.completed_slot_s
+        record.worker_slot_s, record.killed_worker_count = renew.worker_slot_s, renew.killed_worker_count
     # A delayed renewal can be from before a restart of the pilot. An earlier term may have had its stop.
     stop_version = max(pilot.stop_version, (ledger.term, 0))
     is_current = renew.allocation_version is None or renew.allocation_version >= stop_version

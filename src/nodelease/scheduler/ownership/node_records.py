@@ -32,7 +32,7 @@ def build_record(node: Node) -> NodeRecord:
             record.reclaim_time_s = state.kill_time_s
     else:
         record.signal_time_s, record.kill_time_s = state.signal_time_s, state.kill_time_s
-        record.signal_number = state.signal_number
+        record.signal_number, record.has_open_notice = state.signal_number, node.has_open_notice
     if drain is not None:
         record.drain_reason, record.drain_time_s = drain.reason, drain.kill_time_s
         record.is_decommissioned, record.is_unhealthy = (
@@ -62,6 +62,7 @@ def load_node(record: NodeRecord) -> Node:
             state = Reclaiming(*grant, demand_id, record.reclaim_time_s)
     node = Node(record.name, record.description, state, drain=_load_drain(record))
     node.demand_id, node.preferred_pilot = demand_id, record.preferred_pilot
+    node.has_open_notice = record.has_open_notice
     if isinstance(state, Granted) and state.owner.startswith("pilot:"):
         node.preferred_pilot = None  # Release 0.3.1 set it at the reclaim, not at the fence.
     return node

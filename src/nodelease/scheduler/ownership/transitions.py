@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.ownership.notices import open_notice, record_notice_ends
 from nodelease.scheduler.ownership.states import (
     Clean,
     Drain,
@@ -178,6 +179,8 @@ def grant_node(
 ) -> None:
     loan = None if loan_id is None else Loan(loan_id, ledger.clock_id)
     state = Owned(epoch, 0, owner.owner, node.boot_id or "", min(end_time_s, node.leave_time_s), loan)
+    if node.has_open_notice:
+        record_notice_ends(ledger)
     apply_event(ledger, node, GrantNode(state))
     if isinstance(owner, Pilot) or owner.record.urgent is None:
         ledger.set_preferred_pilot(node, None)
@@ -210,9 +213,10 @@ def fence_node(
     kill_time_s = max(kill_time_s, ledger.now_s)
     signal_time_s = ledger.now_s if has_notice else kill_time_s
     state = Fenced(ledger.issue_epoch(), 0, signal_time_s, kill_time_s, signal_number)
-    if node.owner is not None and kill_time_s > signal_time_s:
-        node.notice_epoch = state.epoch
+    has_owner = node.owner is not None
     apply_event(ledger, node, FenceNode(state))
+    if has_owner and kill_time_s > signal_time_s:
+        open_notice(ledger, node)
     if node.demand_id is not None:
         ledger.handoffs[node.demand_id].await_report(node, ledger.step, ledger.now_s)
 

@@ -112,12 +112,6 @@ def compute_plan(ledger: Ledger, scope: Scope, new_demands: Collection[Demand] =
     return plan
 
 
-def count_urgent_available_nodes(ledger: Ledger) -> int:
-    """Return how many nodes an urgent request without a reservation could get now."""
-    timeline = create_schedule(ledger, Scope.URGENT).timeline
-    return sum(timeline.count_by_pool(timeline.list_all_pools(), ledger.now_s, ledger.now_s).values())
-
-
 def _plan_offers(offers: OfferPlanner, queue: QueuePlanner) -> None:
     ledger, plan, supply = offers.ledger, offers.plan, queue.timelines.supply
     groups = ledger.availability.groups

@@ -7,6 +7,7 @@ import {
   createNodeLink,
   createNote,
   createOwnerLink,
+  createOwnerPath,
   createPath,
   createProse,
   createSection,
@@ -14,10 +15,18 @@ import {
   createTable,
   renderResource,
 } from "./components.js";
-import { formatAssignments, formatCount, formatDueTime, formatHostList, formatTime } from "./format.js";
+import {
+  formatAssignments,
+  formatCount,
+  formatDueTime,
+  formatHostList,
+  formatTime,
+  formatWork,
+} from "./format.js";
 
 const NODE_MAX_AGE_MS = 1000;
 const LIST_MAX_AGE_MS = 5000;
+const SEARCH_MAX_AGE_MS = 2000;
 const USAGE_MAX_AGE_MS = 30_000;
 const EVENT_COUNT = 200;
 const SEARCHED_KINDS = { nodes: "Node", pilots: "Pilot", urgent: "Urgent request", jobs: "Batch job" };
@@ -105,8 +114,9 @@ export function renderUsagePage() {
         "User": (usage) => usage.user,
         "Allocation": (usage) => (usage.pilot ? createOwnerLink(`pilot:${usage.pilot}`) : usage.kind),
         "Node-hours": (usage) => formatHours(usage.node_s),
-        "Completed slot-hours": (usage) => formatHours(usage.completed_slot_s),
-        "Lost slot-hours": (usage) => formatHours(usage.killed_slot_s),
+        "Completed slot-hours": (usage) => formatWork(usage.completed_slot_s, !usage.worker_slot_s, formatHours),
+        "Lost slot-hours": (usage) =>
+          formatWork(usage.killed_slot_s ?? usage.measured_killed_slot_s, !usage.killed_worker_count, formatHours),
       }),
       createNote(`From ${formatTime(report.start_time)} to ${formatTime(report.end_time)}.`),
     ]),
@@ -115,11 +125,14 @@ export function renderUsagePage() {
 
 export function renderSearchPage({ query }) {
   const name = query.get("name") ?? "";
-  const results = Object.entries(SEARCHED_KINDS).map(([kind, label]) => {
-    const path = createPath(kind, name);
-    return { label, path, ...readResource(path, Infinity) };
-  });
-  const matches = results.filter(({ value }) => value);
+  const ownerPath = createOwnerPath(name);
+  const paths = ownerPath ? [ownerPath] : Object.keys(SEARCHED_KINDS).map((kind) => createPath(kind, name));
+  const results = paths.map((path) => ({
+    label: SEARCHED_KINDS[path.split("/")[0]],
+    path,
+    ...readResource(path, SEARCH_MAX_AGE_MS),
+  }));
+  const matches = results.filter(({ value, error }) => value && !error);
   const failures = results.filter(({ error }) => error && error.status !== 404);
   const isAbsent = results.every(({ error }) => error?.status === 404);
   return createSection(

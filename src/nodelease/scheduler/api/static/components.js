@@ -21,12 +21,17 @@ export const createState = (state) =>
 /** A table cell's text that may wrap. */
 export const createProse = (text) => text && createElement("span", { class: "prose" }, text);
 
-/** Each user has their own ids of runs. `ID@` means the run whose owner is exactly `KIND:ID`. */
-export function createOwnerLink(owner, user) {
-  if (!owner) return null;
-  const [kind] = owner.split(":");
+export const createOwnerLink = (owner, user) => (owner ? createLink(owner, createOwnerPath(owner, user)) : null);
+
+/**
+ * Returns null unless `owner` is `KIND:NAME`. Each user has their own ids of runs, and `ID@` means the run whose
+ * owner is exactly `KIND:ID`.
+ */
+export function createOwnerPath(owner, user) {
+  const [, kind] = owner.match(/^(pilot|urgent|job):./) ?? [];
+  if (!kind) return null;
   const suffix = kind !== "pilot" && !owner.includes("@") ? `@${user ?? ""}` : "";
-  return createLink(owner, createPath(OWNER_PAGES[kind], owner.slice(kind.length + 1) + suffix));
+  return createPath(OWNER_PAGES[kind], owner.slice(kind.length + 1) + suffix);
 }
 
 export function createSwatch(color) {
@@ -88,14 +93,17 @@ export function renderResource(path, maxAgeMs, render) {
   ];
 }
 
-/** `path` names one attempt or restart, whose output only grows. */
+/** `path` names one attempt or restart, whose output only grows. It opens scrolled to its last line. */
 export function renderOutput(path, command) {
   return renderResource(path, OUTPUT_MAX_AGE_MS, ({ tail, byteCount, isComplete }) => [
-    byteCount > 0 ? createElement("pre", { tabindex: 0 }, new TextDecoder().decode(tail)) : createNote("Empty."),
     byteCount > tail.length &&
       createNote(
-        isComplete ? "This is the end." : `This is the end of the first ${formatCount(byteCount)} bytes.`,
-        ` \`nodelease ${command}\` prints all of it.`,
+        `The last ${formatCount(tail.length)} of the ${formatCount(byteCount)} bytes`,
+        isComplete ? " written so far." : " read so far.",
+        ` \`nodelease ${command}\` prints all of them.`,
       ),
+    byteCount > 0
+      ? createElement("pre", { tabindex: 0, "data-key": path }, new TextDecoder().decode(tail))
+      : createNote("Empty."),
   ]);
 }

@@ -13,6 +13,8 @@ const MAX_HOST_LIST_LENGTH = 2000;
 const dateFormat = { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit" };
 const formatThisYear = new Intl.DateTimeFormat(undefined, dateFormat).format;
 const formatOtherYear = new Intl.DateTimeFormat(undefined, { ...dateFormat, year: "numeric" }).format;
+const zoneFormat = { ...dateFormat, year: "numeric", timeZoneName: "shortOffset" };
+const formatWithZone = new Intl.DateTimeFormat(undefined, zoneFormat).format;
 
 export const formatCount = (count) => Math.round(count ?? 0).toLocaleString();
 export const sumValues = (values) => values.reduce((sum, value) => sum + (value ?? 0), 0);
@@ -21,7 +23,25 @@ export const truncateText = (text, length) => (text.length > length ? `${text.sl
 export function formatTime(time) {
   if (time == null) return null;
   const date = new Date(time * 1000);
+  if (isRepeated(date)) return formatWithZone(date);
   return date.getFullYear() === new Date().getFullYear() ? formatThisYear(date) : formatOtherYear(date);
+}
+
+/** Returns whether the local time of `date` occurs twice, at the end of daylight saving time. */
+function isRepeated(date) {
+  const getOffset = (shiftMinutes) => new Date(date.getTime() + shiftMinutes * 60_000).getTimezoneOffset();
+  const offset = getOffset(0);
+  return [-1440, 1440].map(getOffset).some((other) => other !== offset && getOffset(other - offset) === other);
+}
+
+/** Unless `isComplete`, `slotS` is only the measured part. */
+export function formatWork(slotS, isComplete, formatAmount = formatSlotSeconds) {
+  if (isComplete) return formatAmount(slotS);
+  return slotS > 0 ? `at least ${formatAmount(slotS)}` : "not measured";
+}
+
+function formatSlotSeconds(slotS) {
+  return `${slotS < 10 ? Number(slotS.toFixed(1)) : formatCount(slotS)} slot-s`;
 }
 
 /** Adds how far ahead a future time is. */

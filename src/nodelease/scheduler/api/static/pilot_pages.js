@@ -24,6 +24,7 @@ import {
   formatDuration,
   formatHostList,
   formatTime,
+  formatWork,
 } from "./format.js";
 
 const LIST_MAX_AGE_MS = 5000;
@@ -109,7 +110,9 @@ function createPilotFields(pilot) {
     "Started": formatTime(pilot.start_time),
     [pilot.state === "running" ? "Walltime ends" : "Ended"]: formatDueTime(pilot.end_time),
     [isPilotSilent(pilot) ? "Tasks when last reported" : "Tasks"]: formatCounts(pilot.task_counts),
-    "Work": `${formatCount(pilot.completed_slot_s)} slot-s completed, ${formatCount(pilot.killed_slot_s)} lost`,
+    "Work completed": formatWork(pilot.completed_slot_s, !pilot.worker_slot_s),
+    "Work lost": formatWork(pilot.killed_slot_s, !pilot.killed_worker_count),
+    "Killed workers": pilot.killed_worker_count || null,
     "Service host": pilot.service_host,
   });
 }

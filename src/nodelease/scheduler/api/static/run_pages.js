@@ -22,6 +22,7 @@ import {
   formatDuration,
   formatHostList,
   formatTime,
+  formatWork,
   sumValues,
   truncateText,
 } from "./format.js";
@@ -37,9 +38,7 @@ export const isRunOpen = (run) => ["queued", "starting", "running"].includes(run
 
 /** Returns what the pilots have measured, never the estimate. */
 function formatLoss(request, slotS = sumValues(Object.values(request.lost_slot_s))) {
-  const text = `${slotS < 10 ? Number(slotS.toFixed(1)) : formatCount(slotS)} slot-s`;
-  if (request.is_loss_complete) return text;
-  return slotS > 0 ? `at least ${text}` : "not measured";
+  return formatWork(slotS, request.is_loss_complete);
 }
 
 function formatStartLatency({ timeline, start_after_s: startAfterS }) {
@@ -197,20 +196,24 @@ function formatRanks({ ranks_per_node: count, is_once: isOnce }, index) {
   return count > 1 && !isOnce ? `${index * count}-${(index + 1) * count - 1}` : index;
 }
 
-/** Failed ranks come first. */
+function createRankState({ state, quarantine_reason: quarantineReason }) {
+  return quarantineReason ? [createState("quarantined"), `, last known as ${state}`] : createState(state);
+}
+
+/** Failed ranks, and those on quarantined nodes, come first. */
 function createRankTable(path, run) {
-  const hasFailed = ({ state, exit_code: exitCode }) =>
-    !["starting", "running"].includes(state) && exitCode !== 0;
+  const hasFailed = ({ state, exit_code: exitCode, quarantine_reason: quarantineReason }) =>
+    Boolean(quarantineReason) || (!["starting", "running"].includes(state) && exitCode !== 0);
   return createTable(
     "ranks",
     [...run.ranks].sort((a, b) => hasFailed(b) - hasFailed(a)),
     {
       "Rank": (rank) => createLink(formatRanks(run, rank.rank), `${path}?rank=${rank.rank}`),
       "Node": (rank) => createNodeLink(rank.node),
-      "State": (rank) => createState(rank.state),
+      "State": createRankState,
       "Running steps": (rank) => rank.step_count,
       "Exit code": (rank) => rank.exit_code,
-      "Reason": (rank) => createProse(rank.reason),
+      "Reason": (rank) => createProse(rank.quarantine_reason ?? rank.reason),
       "Output error": (rank) => createProse(rank.output_error),
     },
     10,
