@@ -37,7 +37,7 @@ TIMEOUTS = Timeouts(
 
 
 def create_task(duration_s, count=1, exit_code=0, **fields):
-    array = ((1, count, 1),) if count > 1 else ()
+    array = ((1, count, 1),) if count > 1 else None
     return TaskSpec(command=("sleep", str(duration_s), str(exit_code)), array=array, **fields)
 
 

@@ -195,7 +195,7 @@ class Run:
             targets += range(1, task_queue.next_id)[-10:]
             spec = TaskSpec(
                 command=("run", name),
-                array=random.choice([(), (), (), ((1, 3, 1),), ((0, 40, 2),)]),
+                array=random.choice([None, None, None, ((1, 3, 1),), ((0, 40, 2),)]),
                 key=random.choice([None, name]),
                 priority=random.choice([0, 0, 1]),
                 slots=random.choice([1, 1, 2]),
