@@ -15,7 +15,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from nodelease import Executor, InvalidInputError, NodeleaseError
+from nodelease import Executor, InvalidInputError
 from nodelease.integrations.dask import NodeleaseCluster
 from nodelease.verify.waiting import wait_until
 
@@ -212,84 +212,6 @@ def test_worker_is_retired_before_its_node_goes(idle_client, signal_number):
         assert dask_client.gather(futures) == list(range(40))
     counts = client.get_task_summary("peers").counts
     assert counts["queued"] == counts["running"] == 0
-
-
-def test_append_is_repeated_only_after_the_file_is_truncated(client, tmp_path):
-    class RescheduledValue:
-        def __str__(self):
-            if "NODELEASE_NODE" in os.environ and not (tmp_path / "rescheduled").exists():
-                (tmp_path / "rescheduled").touch()
-                raise distributed.Reschedule
-            return "3"
-
-    def write_rows(last_value):
-        with dask.config.set({"dataframe.convert-string": False}):
-            frame = dask.dataframe.from_pandas(pandas.DataFrame({"event": [0, 1, 2, last_value]}), 2)
-            options = {"single_file": True, "index": False, "header": False, "chunksize": 1}
-            return dask_client.compute(frame.to_csv(str(path), compute=False, **options))[0]
-
-    path = tmp_path / "all.csv"
-    with NodeleaseCluster("peers", host="127.0.0.1") as cluster, distributed.Client(cluster) as dask_client:
-        with pytest.raises(NodeleaseError, match="could repeat rows"):
-            write_rows(RescheduledValue()).result(TIMEOUT_S)
-        (future := write_rows(3)).result(TIMEOUT_S)
-        path.unlink()
-        # Dask computes the lost result of `future` again, starting with the first partition.
-        client.request_urgent(["true"], nodes=4, deadline_s=30, walltime_s=5, grace_s=0)
-        wait_until(lambda: path.exists() and path.read_text().split() == list("0123"), TIMEOUT_S, "all rows")
-        future.result(TIMEOUT_S)
-
-
-@pytest.mark.parametrize("has_appended", [True, False])
-def test_retry_of_an_append_repeats_no_row(client, tmp_path, has_appended):
-    class FailingValue:
-        def __str__(self):
-            if "NODELEASE_NODE" in os.environ and not (tmp_path / "failed").exists():
-                (tmp_path / "failed").touch()
-                raise OSError("transient failure")
-            return "3"
-
-    path = tmp_path / "all.csv"
-    values = [0, 1, 2, FailingValue()] if has_appended else [0, 1, FailingValue(), 2]
-    with NodeleaseCluster("peers", host="127.0.0.1") as cluster, distributed.Client(cluster) as dask_client:
-        with dask.config.set({"dataframe.convert-string": False}):
-            frame = dask.dataframe.from_pandas(pandas.DataFrame({"event": values}), 2)
-            options = {"single_file": True, "index": False, "header": False, "chunksize": 1}
-            future = dask_client.compute(frame.to_csv(str(path), compute=False, **options), retries=1)[0]
-        if has_appended:
-            with pytest.raises(NodeleaseError, match="transient failure"):
-                future.result(TIMEOUT_S)
-        else:
-            future.result(TIMEOUT_S)
-    assert path.read_text().split() == list("012" if has_appended else "0132")
-
-
-@pytest.mark.xfail(strict=True, raises=NodeleaseError, reason="nothing shows that a table is unchanged")
-def test_append_to_a_table_is_retried_if_it_has_written_nothing(client, tmp_path):
-    def _to_sql_chunk():  # The worker recognizes Dask's function by this name.
-        if not (tmp_path / "failed").exists():
-            (tmp_path / "failed").touch()
-            raise OSError("transient failure")
-
-    with NodeleaseCluster("peers", host="127.0.0.1") as cluster, distributed.Client(cluster) as dask_client:
-        dask_client.submit(_to_sql_chunk, retries=1).result(TIMEOUT_S)
-
-
-def test_call_may_read_but_not_change_a_memmap(client, tmp_path):
-    volume = numpy.memmap(tmp_path / "volume", dtype="float32", mode="w+", shape=(4, 4))
-    volume[:] = 2
-    with Executor("peers") as executor:
-        with pytest.raises(InvalidInputError, match="copy of the caller's open file"):
-            executor.submit(lambda rows: rows.fill(3), volume[::2].T).result(TIMEOUT_S)
-        for rows in (volume, volume[::2].T, volume[:0]):
-            assert executor.submit(numpy.sum, rows).result(TIMEOUT_S) == 2 * rows.size
-        assert executor.submit(lambda rows: rows.fill(3), volume.copy()).exception(TIMEOUT_S) is None
-
-
-def test_calls_do_not_copy_the_global_generator_of_numpy(client):
-    draw_number = numpy.random.rand
-    with Executor("peers") as executor:
-        assert len(set(executor.map(lambda _: draw_number(), range(4), timeout=TIMEOUT_S))) == 4
 
 
 def test_futures_raise_after_the_end_of_the_allocation(client):

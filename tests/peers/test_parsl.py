@@ -169,9 +169,7 @@ def reclaim_all_nodes(client):
 INTERRUPTED_SCRIPT = "echo first; test $NODELEASE_ATTEMPT != 1 || sleep 1000; echo last"
 
 
-@pytest.fixture
-def shared_stdout_rows(client):
-    """The rows of a file to which another app has appended during a killed attempt."""
+def test_repeated_app_appends_to_stdout_and_keeps_the_rows_of_other_apps(client):
     Path("rows").touch()
     with parsl.load(create_executor_config()):
         futures = [run_script(INTERRUPTED_SCRIPT, stdout="rows")]
@@ -181,16 +179,17 @@ def shared_stdout_rows(client):
         wait_until(lambda: "other" in Path("rows").read_text(), 120, "the other app")
         reclaim_all_nodes(client)
         assert [future.result() for future in futures] == [0, 0]
-    return Path("rows").read_text().split()
+    assert Path("rows").read_text().split() == ["first", "other", "first", "last"]
 
 
-def test_shared_stdout_keeps_the_rows_of_other_apps(shared_stdout_rows):
-    assert shared_stdout_rows.count("other") == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Parsl appends to stdout in each attempt")
-def test_shared_stdout_has_no_rows_of_a_killed_attempt(shared_stdout_rows):
-    assert shared_stdout_rows.count("first") == 1
+def test_stdout_of_mode_w_has_no_rows_of_a_killed_attempt(client):
+    Path("rows").touch()
+    with parsl.load(create_executor_config()):
+        future = run_script(INTERRUPTED_SCRIPT, stdout=("rows", "w"))
+        wait_until(Path("rows").read_text, 120, "the first attempt")
+        reclaim_all_nodes(client)
+        assert future.result() == 0
+    assert Path("rows").read_text().split() == ["first", "last"]
 
 
 WAITING_WORKFLOW = """

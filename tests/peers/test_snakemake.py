@@ -283,26 +283,19 @@ rule fetch:
 
 
 @pytest.mark.parametrize(
-    ("failing_rule", "old_rows"),
-    [
-        ("fetch", "old\n"),
-        ("publish", ""),
-        pytest.param(
-            "publish",
-            "old\n",
-            marks=pytest.mark.xfail(
-                strict=True, raises=subprocess.CalledProcessError, reason="a complete update has no backup"
-            ),
-        ),
-    ],
+    ("failing_rule", "old_rows", "exit_code"),
+    [("fetch", "old\n", 0), ("publish", "", 0), ("publish", "old\n", 1)],
 )
-def test_failed_group_is_retried(client, tmp_path, failing_rule, old_rows):
+def test_failed_group_is_retried_unless_it_has_changed_a_file(
+    client, tmp_path, failing_rule, old_rows, exit_code
+):
+    """A complete update has no backup, so a retry would apply it twice."""
     write_failing_group(tmp_path, failing_rule)
     if old_rows:
         (tmp_path / "rows").write_text(old_rows)
     workflow = subprocess.run([*COMMAND, "--forceall", "--retries=1"])
     assert (tmp_path / "rows").read_text() == old_rows + "new\n"
-    workflow.check_returncode()
+    assert workflow.returncode == exit_code
 
 
 def test_next_run_applies_the_update_that_a_failed_group_did_not_start(client, tmp_path):

@@ -28,7 +28,7 @@ from nodelease.client.specs import PathLike, create_spec, encode_json, resolve_d
 from nodelease.client.tasks import OutputStream, count_unfinished_tasks
 from nodelease.functions import payloads
 from nodelease.functions.caller_state import ARGUMENTS_VARIABLE, DIRECTORY_VARIABLE, encode_arguments
-from nodelease.functions.dask_shuffles import get_hash_seed, select_task_shuffle
+from nodelease.functions.dask_guards import get_hash_seed, select_task_shuffle
 from nodelease.functions.module_path import add_module_path
 from nodelease.functions.open_files import PATTERNS_VARIABLE, encode_patterns
 from nodelease.functions.payload_files import PayloadFiles

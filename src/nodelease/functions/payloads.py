@@ -10,8 +10,7 @@ from typing import Any
 
 import cloudpickle
 
-from nodelease.functions.dask_shuffles import refuse_disk_shuffle
-from nodelease.functions.dask_writes import pickle_call
+from nodelease.functions.dask_guards import pickle_call
 from nodelease.functions.exception_pickler import pickle_exception
 from nodelease.functions.file_copies import forget_memmaps, require_unchanged_memmaps
 from nodelease.functions.result_unpickler import unpickle_result
@@ -36,7 +35,6 @@ class FailureValue(Exception):
 def encode_call(call: tuple[Any, Any, Any], write_file: Callable[[bytes], Path]) -> tuple[bytes, Path | None]:
     """Return the request for (function, args, kwargs), and the file that the caller deletes afterwards."""
     data = pickle_call(call)
-    refuse_disk_shuffle(call[0], data)
     if len(data) <= MAX_INLINE_CALL_BYTES:
         return _INLINE_CALL + data, None
     path = write_file(data)

@@ -18,10 +18,8 @@ from distributed.core import Status
 
 from nodelease import Allocation, Client, InvalidInputError, Work, Worker
 from nodelease.client.specs import PathLike
-from nodelease.functions.dask_shuffles import HASH_SEED
-from nodelease.functions.dask_writes import WriteMode
+from nodelease.functions.dask_guards import HASH_SEED, WriteMode, record_write_error, start_write
 from nodelease.functions.module_path import add_module_path
-from nodelease.integrations.dask_appends import record_write_error, start_write
 from nodelease.integrations.dask_worker import CERTIFICATE_VARIABLE, KEY_VARIABLE, format_worker_name
 
 # Dask counts a worker that is reclaimed without notice against the tasks on it, and its default allows 3.
@@ -166,8 +164,8 @@ class NodeleaseCluster(distributed.LocalCluster):
     def _start_write(self, key: Any, mode: WriteMode) -> str | None:
         return start_write(self.scheduler, key, mode)
 
-    def _record_write_error(self, key: Any, error: str, may_repeat: bool) -> None:
-        record_write_error(self.scheduler, key, error, may_repeat=may_repeat)
+    def _record_write_error(self, key: Any, error: str) -> None:
+        record_write_error(self.scheduler, key, error)
 
     def _start_coroutine(self, coroutine: Any) -> Any:
         return asyncio.run_coroutine_threadsafe(coroutine, self.loop.asyncio_loop)

@@ -12,9 +12,8 @@ import distributed
 from distributed.worker_state_machine import ExecuteFailureEvent, RescheduleEvent
 
 from nodelease.agent.sentinel import Sentinel, fork_sentinel
-from nodelease.functions.dask_writes import create_append_error
+from nodelease.functions.dask_guards import create_append_error, find_write_mode
 from nodelease.functions.module_path import restore_python_path
-from nodelease.integrations.dask_appends import find_write_mode, read_csv_sizes
 
 CERTIFICATE_VARIABLE = "NODELEASE_DASK_CERTIFICATE"
 KEY_VARIABLE = "NODELEASE_DASK_KEY"
@@ -36,27 +35,21 @@ class ReclaimableWorker(distributed.Worker):
 
     async def execute(self, key: Any, *, stimulus_id: str) -> Any:
         """Discard an outcome after the signal of a reclaim, which also reaches the task's subprocesses."""
-        task, sizes = self.state.tasks[key].run_spec, None
-        if mode := find_write_mode(task):
+        if mode := find_write_mode(self.state.tasks[key].run_spec):
             if self.is_signalled:  # Another worker can still run it for the first time.
                 return RescheduleEvent(key=key, stimulus_id=stimulus_id)
             run_id = self.state.tasks[key].run_id
             try:
                 if description := await self.scheduler.nodelease_start_write(key=key, mode=mode):
                     raise create_append_error(description)
-                if mode == "append":
-                    sizes = await asyncio.to_thread(read_csv_sizes, task)
             except Exception as error:  # An exception from `execute` would close the worker.
                 return ExecuteFailureEvent.from_exception(
                     error, key=key, run_id=run_id, stimulus_id=stimulus_id
                 )
         event = await super().execute(key, stimulus_id=stimulus_id)
         if mode and isinstance(event, ExecuteFailureEvent):
-            may_repeat = sizes is not None and sizes == await asyncio.to_thread(read_csv_sizes, task)
             with contextlib.suppress(OSError):  # The scheduler has closed.
-                await self.scheduler.nodelease_record_write_error(
-                    key=key, error=event.exception_text, may_repeat=may_repeat
-                )
+                await self.scheduler.nodelease_record_write_error(key=key, error=event.exception_text)
         if self.sentinel is not None and self.sentinel.is_signalled():
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self.must_retire.wait(), SIGNAL_TIMEOUT_S)

@@ -1,9 +1,15 @@
-"""Guards against Dask's writers that assume one process or one attempt."""
+"""Guards against the parts of Dask that assume one process or one attempt.
 
+A task that appends starts at most once. So does one that truncates a file, once a later append has started.
+The guards recognize Dask's private names, so pyproject.toml bounds its version. See journal/dask-appends.md.
+"""
+
+import contextlib
 import importlib
 import io
 import os
-from collections.abc import Callable
+import sys
+from collections.abc import Callable, Iterator
 from functools import partial
 from types import FunctionType
 from typing import Any, Literal
@@ -14,6 +20,14 @@ from nodelease.functions.call_pickler import CallPickler, pickle_value
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 
 WriteMode = Literal["append", "truncate"]
+
+HASH_SEED = "6640"  # That of Dask's nanny. Workers that partition by `hash` must agree.
+_METHOD_KEY = "dataframe.shuffle.method"  # Bags read it too.
+# The length-prefixed names in a pickle of the task that creates the directory, for a bag and a dataframe.
+_DISK_SHUFFLE_NAMES = (b"\x0apartd.file", b"\x14maybe_buffered_partd")
+# In a task's metadata, which the scheduler forgets with the task.
+_MODE_KEY = "nodelease_started_write_mode"
+_ERROR_KEY = "nodelease_write_error"
 
 
 class _TaskPickler(CallPickler):
@@ -34,16 +48,41 @@ class _TaskPickler(CallPickler):
         return super().reducer_override(obj)
 
 
+def get_hash_seed() -> str:
+    """Return the PYTHONHASHSEED for all workers: that of this process if it is a number."""
+    seed = os.environ.get("PYTHONHASHSEED", "")
+    return seed if seed.isdecimal() else HASH_SEED
+
+
+def select_task_shuffle() -> contextlib.ExitStack:
+    """Make `tasks` the shuffle method until the result is closed, if Dask is imported and has none."""
+    stack = contextlib.ExitStack()
+    config = sys.modules.get("dask.config")
+    if config is not None and config.get(_METHOD_KEY, None) is None:
+        stack.enter_context(config.set({_METHOD_KEY: "tasks"}))
+    return stack
+
+
 def pickle_call(call: tuple[Any, Any, Any]) -> bytes:
     """Pickle (function, args, kwargs). A call of Dask's that appends will raise if it is repeated."""
     function, args, kwargs = call
     if getattr(function, "__module__", None) == "dask.local":
         pickler = _TaskPickler(buffer := io.BytesIO())
         pickler.dump(call)
+        _refuse_disk_shuffle(buffer.getvalue())
         if not pickler.has_append:
             return buffer.getvalue()
         call = (_run_first_attempt, (function, *args), kwargs)
     return pickle_value(call)
+
+
+def _refuse_disk_shuffle(pickled_call: bytes) -> None:
+    """The local scheduler's default shuffle appends to files that other nodes do not see."""
+    if any(name in pickled_call for name in _DISK_SHUFFLE_NAMES):
+        raise InvalidInputError(
+            "the Dask graph shuffles on disk, which gives wrong results on several nodes; "
+            f"call dask.config.set({{{_METHOD_KEY!r}: 'tasks'}}) before you build it"
+        )
 
 
 def _refuse_process_local_lock(task: Any) -> None:
@@ -74,11 +113,58 @@ def get_write_mode(obj: Any) -> WriteMode | None:
     return "append" if isinstance(obj, FunctionType) and obj.__name__ == "_to_sql_chunk" else None
 
 
+def find_write_mode(task: Any) -> WriteMode | None:
+    modes = set(map(get_write_mode, _iterate_parts(task)))
+    return "append" if "append" in modes else "truncate" if "truncate" in modes else None
+
+
+def _iterate_parts(task: Any) -> Iterator[Any]:
+    """Yield the nested tasks, functions and arguments. Fused tasks are the values of a dictionary."""
+    task_spec, parts = importlib.import_module("dask._task_spec"), [task]
+    while parts:
+        yield (part := parts.pop())
+        if isinstance(part, task_spec.Task):
+            parts += (part.func, *part.args, *part.kwargs.values())
+        elif isinstance(part, task_spec.DataNode):
+            yield part.value
+        elif type(part) is dict:
+            parts += (value for value in part.values() if isinstance(value, task_spec.GraphNode))
+
+
+def start_write(scheduler: Any, key: Any, mode: WriteMode) -> str | None:
+    """Return None if the task with `key` may run, or else describe the attempt.
+
+    A worker of `NodeleaseCluster` asks its scheduler before each write, because a killed one reports nothing.
+    """
+    if (task := scheduler.tasks.get(key)) is None:
+        return "a cancelled attempt"
+    task.metadata = task.metadata or {}
+    if _MODE_KEY in task.metadata and (mode == "append" or _has_started_append(task)):
+        error = task.metadata.get(_ERROR_KEY)
+        return f"another attempt after {error}" if error else "another attempt"
+    task.metadata[_MODE_KEY] = mode
+    return None
+
+
+def record_write_error(scheduler: Any, key: Any, error: str) -> None:
+    """Dask keeps only the exception of a task's last try, which would be the refusal."""
+    if (task := scheduler.tasks.get(key)) is not None and task.metadata:
+        task.metadata[_ERROR_KEY] = error
+
+
+def _has_started_append(task: Any) -> bool:
+    """Return whether a task that depends on `task` has started to append."""
+    visited, dependents = set(), set(task.dependents)
+    while dependents:
+        visited.add(dependent := dependents.pop())
+        dependents |= dependent.dependents - visited
+    return any((each.metadata or {}).get(_MODE_KEY) == "append" for each in visited)
+
+
 def create_append_error(attempt_description: str) -> NodeleaseError:
     return NodeleaseError(
-        f"the Dask task appends to a file or table, so {attempt_description} could repeat rows; "
-        "discard the incomplete output and compute again, or write one file for each partition "
-        "with mode='w'"
+        f"the Dask graph appends to a file or table, so {attempt_description} could repeat or delete rows; "
+        "discard the output and compute again, or write one file for each partition with mode='w'"
     )
 
 

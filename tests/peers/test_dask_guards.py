@@ -12,8 +12,8 @@ from dask.dataframe.io.hdf import _pd_to_hdf
 from dask.dataframe.io.sql import _to_sql_chunk
 
 from nodelease import InvalidInputError, NodeleaseError
+from nodelease.functions.dask_guards import find_write_mode, record_write_error, start_write
 from nodelease.functions.payloads import encode_call
-from nodelease.integrations.dask_appends import find_write_mode, record_write_error, start_write
 
 
 class PicklingExecutor(concurrent.futures.Executor):
@@ -49,6 +49,13 @@ def test_store_in_a_copy_of_the_target_is_refused(tmp_path):
     for target in (numpy.zeros(4), numpy.memmap(tmp_path / "volume", float, "w+", shape=4)):
         with pytest.raises(InvalidInputError, match="copy in its memory"):
             dask.array.ones(4, chunks=2).store(target, lock=False, scheduler=PicklingExecutor())
+
+
+def test_one_hdf_file_under_a_local_lock_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setenv("NODELEASE_ATTEMPT", "1")
+    frame = dask.dataframe.from_pandas(pandas.DataFrame({"event": range(4)}), npartitions=2)
+    with pytest.raises(InvalidInputError, match="one HDF file under a SerializableLock"):
+        frame.to_hdf(tmp_path / "all.h5", key="/part*", scheduler=PicklingExecutor())
 
 
 def test_only_repeated_append_to_csv_fails(tmp_path, monkeypatch):
@@ -89,10 +96,12 @@ class SchedulerTask:
 
 
 @pytest.mark.parametrize("state", ["memory", "processing", "waiting"])
-def test_truncation_repeats_only_if_its_appends_do(state):
+def test_truncation_repeats_only_until_a_later_append_has_started(state):
     append = SchedulerTask(state)
-    scheduler = SimpleNamespace(tasks={"truncate": SchedulerTask("processing", append), "append": append})
-    for expected in (None, None if state == "waiting" else "another attempt"):
+    truncation = SchedulerTask("processing", SchedulerTask("released", append))
+    scheduler = SimpleNamespace(tasks={"truncate": truncation, "append": append})
+    assert start_write(scheduler, "truncate", "truncate") is None
+    for expected in (None, "another attempt"):
         assert [start_write(scheduler, mode, mode) for mode in scheduler.tasks] == [expected] * 2
 
 
