@@ -31,6 +31,31 @@ Usage for a period is the difference of two replays, so the same fold answers bo
 - Wrong first choice: segments of 250 events, to keep the deleting commit short. That makes tens of thousands of
   files a year, and a query lists them all. They now have 1,000.
 
+## The end of a notice
+
+A former owner uses its node during a notice, after the event of the fence. Release 0.5.0 wrote an `emptied` event at the proof, if
+the notice had lasted over 1 s and the same leader had seen the node busy. It lost shorter notices and those that ended in a
+failover, and a replay guessed from the pilots that still existed how far to read ahead. Compared by reasoning:
+
+| Option | Why not |
+| --- | --- |
+| An event at every proof | The proofs of one handoff arrive in many steps, and each would commit before the grant |
+| The ends inside the next grant's event | A stopped pilot's node may get no next owner for days |
+| Charge the whole notice at the fence, and refund at the proof | Ownerships would end in the future, which an older leader misreads in a checkpoint |
+| The agent reports when it became empty | Exact in a failover, but the leader still must know which ends are recorded |
+| A flag in the node's record, and deferred ends (chosen) | An end during a failover is charged until the new leader has the proof |
+
+The fence sets the flag in a record that it writes anyway. One `emptied` event with the ends of all nodes joins the commit of
+the first grant, or follows after 1 s. A notice without a proof ends at its kill time. The fence's event has the notice's
+length, which bounds the read-ahead of a replay.
+
+## The work of workers
+
+A killed Dask or Parsl worker counted as a loss of 0. Its whole run time would be as wrong: a worker of ten hours may lose one task
+of a second. The pilot now counts the run time and the kills of workers separately, and `usage` has no `killed_slot_s` for a
+period with a kill. HTTP omits the field, because clients of 0.5.0 cannot decode null in it. A pilot's own `killed_slot_s` is
+required by those clients, so it stays as a lower bound.
+
 ## Sizes
 
 A synthetic log of 400 requests for 300 random nodes of 10,000, with 25 victims each: the checkpoint has 60 kB and

@@ -78,6 +78,15 @@ job of six hours pass the head. Now a node that was quarantined less than 60 s a
 waiting request may count on. It costs up to 60 s of idle nodes when the node is really dead, where 0.3.1 backfilled at once. Loans are
 protected from a failure for 60 s instead of `outage_limit_s`, and `max_loan_s` bounds the harm after that.
 
+## Nodes that a pilot no longer needs
+
+The queue's timeline counts a node that a request took from a pilot as that pilot's until its walltime ends. The pilot kept that
+preference after a resize or a regrowth on other nodes, so a job was planned 12 hours late, and a later one took its nodes.
+Counting each pilot's shortfall in the timeline would have needed the same rule in the offers and in the booking of imminent
+requests. Each plan of the queue now first drops the preferences beyond the shortfall, and keeps the nodes that return first.
+With 400 seeds of `python -m tests.planner`, no check failed before or after, and the lost work was 143,880 and 143,361 slot-s.
+The oracle had not found the fault.
+
 ## Stored form
 
 The states are typed in memory and flat in the store, in the format of 0.3.1. A tagged union would have been a second format with a
