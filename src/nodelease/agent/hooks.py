@@ -15,6 +15,7 @@ from nodelease.agent.process_tags import read_tags, set_attempt_tag, set_daemon_
 from nodelease.agent.succession import wait_until_readable
 from nodelease.config import BaseHook, Hook
 from nodelease.linux import bind_to_parent, create_memory_file, list_children, open_pidfd
+from nodelease.protocol.shell import create_shell_command
 
 OUTPUT_TAIL_BYTES = 2048  # Of a failed hook, for the log.
 MAX_DETAIL_LENGTH = 200  # Of its last line, for the node's report.
@@ -77,7 +78,7 @@ class HookRunner:
 
         # Popen blocks the agent until the exec, so a shell executes the program: its mount may hang.
         return subprocess.Popen(
-            ["/bin/sh", "-c", 'exec "$@"', hook.name, *hook.command],
+            [*create_shell_command('exec "$@"'), hook.name, *hook.command],
             stdin=subprocess.DEVNULL,
             stdout=output_descriptor,
             stderr=output_descriptor,

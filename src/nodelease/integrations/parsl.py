@@ -30,6 +30,7 @@ from nodelease.functions.executor import TASK_OPTIONS, get_function_name
 from nodelease.functions.module_path import add_module_path, create_link_script, list_program_directories
 from nodelease.functions.payloads import FailureValue
 from nodelease.integrations.parsl_keys import SubmissionKeys
+from nodelease.protocol.shell import create_shell_command
 
 MAX_START_FAILURES = 3  # The block then fails, unless a manager has connected or may still be starting.
 RECLAIM_REPORT_DELAY_S = 1.0  # Between the allocation's and Parsl's reports of one reclaim, in either order.
@@ -193,7 +194,7 @@ class NodeleaseProvider(ExecutionProvider):
         )
         self._allocations[job_name] = Allocation(
             self.pilot,
-            ["sh", "-c", self._link_script + script],
+            create_shell_command(self._link_script + script),
             self._config_path,
             environment=self._environment,
             slots=self.cores_per_node,

@@ -29,6 +29,7 @@ from nodelease.integrations.snakemake_updates import (
     describe_interrupted_update,
 )
 from nodelease.protocol.errors import NodeleaseError, NotFoundError, UnavailableError
+from nodelease.protocol.shell import create_shell_command
 from nodelease.protocol.tasks import MAX_NAME_LENGTH, MAX_WORKER_REQUEST_BYTES, TaskSpec
 
 # One long poll covers all jobs, so Snakemake's default interval of 10 s would only add delay.
@@ -303,7 +304,7 @@ class Executor(RemoteExecutor):
             or "&&" in words
             or len(request) > MAX_WORKER_REQUEST_BYTES
         ):
-            return {"command": ("sh", "-c", _use_job_module(script, sys.executable))}
+            return {"command": create_shell_command(_use_job_module(script, sys.executable))}
         return {"command": self._worker_command, "worker_request": request}
 
     def _read_results(self) -> None:

@@ -13,6 +13,7 @@ from nodelease.linux import read_process_stat
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.inheritance import Inheritance, pack_variables
 from nodelease.protocol.message import Command
+from nodelease.protocol.shell import create_shell_command
 
 # A notice goes to every process, and the end of the shell would kill a daemon that handles it. With this
 # trap, which its children do not inherit, a signal ends the shell only if it has ended the shell's command.
@@ -29,9 +30,9 @@ def run_remote_shell(arguments: list[str]) -> int:
             raise InvalidInputError(f"{arguments=} is not of the form NODE COMMAND...")
         access = asyncio.run(fetch_own_access())
         node_indices = select_node_indices(access, words[0], all_nodes=False)
-        command = Command(("/bin/sh", "-c", _TRAP + " ".join(words[1:])))
+        command = Command(create_shell_command(_TRAP + " ".join(words[1:])))
         options = arguments[: -len(words)]
-        if EXPORT_OPTION in options:  # /bin/sh would drop exported functions.
+        if EXPORT_OPTION in options:
             command = Command(tuple(shlex.split(" ".join(words[1:]))), inheritance=_read_parent_variables())
         has_input = not any(map(_NO_INPUT_PATTERN.match, options))
         result = run_in_foreground(

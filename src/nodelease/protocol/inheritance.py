@@ -40,11 +40,6 @@ def unpack_variables(inheritance: Inheritance | None) -> dict[str, str]:
     return dict(entry.split("=", 1) for entry in entries)
 
 
-def validate_inheritance(inheritance: Inheritance | None) -> int:
-    """Return the length of the variables in bytes."""
-    return len(_decompress_variables(inheritance))
-
-
 def _decompress_variables(inheritance: Inheritance | None) -> bytes:
     """No error quotes the variables, because errors are logged."""
     if inheritance is None or not inheritance.variables:

@@ -18,7 +18,7 @@ async def replay_records(queue: TaskQueue, records: list[Record]) -> None:
     for record in records:
         finished_count = len(queue.finished_ids)
         if isinstance(record, Submitted):
-            validated = await validate_submission(record.submission, queue.source)
+            validated = await validate_submission(record.submission, queue.source, is_stored=True)
             queue.replay([(await plan_submission(queue, validated)).create_record()])
         elif isinstance(record, Cancelled):
             await _replay_cancellation(queue, record)

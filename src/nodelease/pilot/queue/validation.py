@@ -25,9 +25,9 @@ from nodelease.pilot.queue.entries import (
     list_index_ranges,
 )
 from nodelease.pilot.queue.pages import PageSource
-from nodelease.protocol.commands import validate_arguments, validate_context
+from nodelease.protocol.commands import validate_arguments, validate_context, validate_exec_size
 from nodelease.protocol.errors import InvalidInputError, RefusedError
-from nodelease.protocol.inheritance import Inheritance, validate_inheritance
+from nodelease.protocol.inheritance import Inheritance, unpack_variables
 from nodelease.protocol.json_keys import require_unique_keys
 from nodelease.protocol.tasks import MAX_SUBMISSION_ENTRIES, MAX_WORKER_REQUEST_BYTES, Submission, TaskSpec
 from nodelease.protocol.validation import create_validation_error
@@ -40,7 +40,6 @@ MAX_ENTRY_DEPENDENCIES = 100_000
 MAX_ENTRY_BYTES = 8 * 2**20  # Of its JSON, which is decoded in one step.
 MAX_VARIABLE_COUNT = 10_000
 MAX_KEY_LENGTH = 1024
-MAX_COMMAND_LENGTH = 2**20  # Characters of one task's arguments and environment.
 
 ValueT = TypeVar("ValueT")
 
@@ -88,8 +87,13 @@ class ValidatedSubmission:
 
 
 async def validate_submission(
-    submission: Submission, source: PageSource, max_dependency_count: int = MAX_ENTRY_DEPENDENCIES
+    submission: Submission,
+    source: PageSource,
+    max_dependency_count: int = MAX_ENTRY_DEPENDENCIES,
+    *,
+    is_stored: bool = False,
 ) -> ValidatedSubmission:
+    """A submission that `is_stored` was accepted, and may have a command that is too large to start."""
     _validate_key("key", submission.key)
     if not submission.tasks:
         raise InvalidInputError("tasks=[] is empty; submit at least one task")
@@ -106,7 +110,7 @@ async def validate_submission(
     environments = (submission.environment, context.convert_to_legacy().environment)
     frames = [_encode_frame(submission, environment) for environment in environments]
     digests = [(hashlib.sha256(head), tail) for head, tail in frames]
-    for entries in _split_entries(submission, validated, max_dependency_count):
+    for entries in _split_entries(submission, validated, max_dependency_count, is_stored):
         await source.yield_control()
         encoded_specs = b"".join(entry.encoded_spec for entry in entries)
         sizes = [count_tasks(entry.spec) for entry in entries]
@@ -145,16 +149,19 @@ def _encode_frame(submission: Submission, environment: dict[str, str]) -> tuple[
 
 
 def _split_entries(
-    submission: Submission, validated: ValidatedSubmission, max_dependency_count: int
+    submission: Submission, validated: ValidatedSubmission, max_dependency_count: int, is_stored: bool
 ) -> Iterator[list[NewEntry]]:
     """Validate the entries, record their shapes, and yield them block by block."""
-    shared_length = validate_context("", submission.working_directory, submission.environment)
-    shared_length += validate_inheritance(submission.inheritance)
+    validate_context("", submission.working_directory, submission.environment)
+    shared_variables = unpack_variables(submission.inheritance) | submission.environment
+    shared_byte_count = 0 if is_stored else validate_exec_size("", (), shared_variables)
     entries: list[NewEntry] = []
     size = BlockSize()
     for index, item in enumerate(submission.tasks):
         spec = item if isinstance(item, TaskSpec) else _decode_value(f"tasks[{index}]", item, TaskSpec)
-        _validate_spec(f"tasks[{index}].", spec, shared_length, max_dependency_count)
+        _validate_spec(prefix := f"tasks[{index}].", spec, max_dependency_count)
+        if not is_stored:
+            validate_exec_size(prefix, spec.command, spec.environment, shared_byte_count)
         if (shape := compute_shape(spec)) not in validated.shapes:
             validated.shapes[shape] = index
             require_few_shapes(len(validated.shapes))
@@ -194,12 +201,10 @@ def _decode_value(parameter: str, item: Raw, value_type: type[ValueT]) -> ValueT
         raise InvalidInputError(f"{parameter} is not valid JSON: {error}") from None
 
 
-def _validate_spec(prefix: str, spec: TaskSpec, shared_length: int, max_dependency_count: int) -> None:
+def _validate_spec(prefix: str, spec: TaskSpec, max_dependency_count: int) -> None:
     _require_few_variables(prefix, spec.environment)
-    length = shared_length + validate_arguments(prefix, spec.command) + len(spec.command)
-    length += validate_context(prefix, spec.working_directory, spec.environment)
-    if length > MAX_COMMAND_LENGTH:
-        raise RefusedError(f"{prefix}command and environment have {length=}, above {MAX_COMMAND_LENGTH=}")
+    validate_arguments(prefix, spec.command)
+    validate_context(prefix, spec.working_directory, spec.environment)
     if (byte_count := len(spec.worker_request or b"")) > MAX_WORKER_REQUEST_BYTES:
         raise RefusedError(f"{prefix}worker_request has {byte_count=}, above {MAX_WORKER_REQUEST_BYTES=}")
     if spec.key is not None:

@@ -2,11 +2,11 @@
 
 import msgspec
 
-from nodelease.protocol.commands import validate_arguments, validate_context
+from nodelease.protocol.commands import validate_arguments, validate_context, validate_exec_size
 from nodelease.protocol.durations import MAX_DURATION_S
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import validate_name
-from nodelease.protocol.inheritance import validate_inheritance
+from nodelease.protocol.inheritance import unpack_variables
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import (
     DEFAULT_SIGNAL_NUMBER,
@@ -31,7 +31,7 @@ def validate_command(command: Command) -> None:
         raise InvalidInputError(f"command and environment have {byte_count=}, above {MAX_COMMAND_BYTES=}")
     validate_arguments("", command.argv)
     validate_context("", command.working_directory, command.environment)
-    validate_inheritance(command.inheritance)
+    validate_exec_size("", command.argv, unpack_variables(command.inheritance) | command.environment)
 
 
 def _validate_walltime(ledger: Ledger, spec: JobSpec) -> None:
