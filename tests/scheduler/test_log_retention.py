@@ -36,39 +36,53 @@ def test_only_the_logs_of_runs_that_are_wholly_old_are_deleted(tmp_path):
     assert not (runs / "job-old-1").exists()
 
 
-@pytest.mark.parametrize("retention_s", [0, 3])
-def test_deleted_log_of_a_cancelled_job_is_an_error(start_cluster, retention_s):
-    policy = {"run_log_retention_s": retention_s, "urgent_headroom_nodes": 0}
-    cluster = start_cluster(2, 1, replicas=1, policy=policy)
-
-    def list_logs():
-        return sorted(cluster.state_directory.glob("**/runs/*/*.log"))
-
+def test_expired_log_is_an_error(start_cluster):
+    cluster = start_cluster(1, 1, replicas=1, policy={"run_log_retention_s": 3, "urgent_headroom_nodes": 0})
     with Client(cluster.client_config_path) as client:
-        client.submit_job(["sh", "-c", "echo line; exec sleep 600"], nodes=2, walltime_s=600, id="job")
-        wait_until(lambda: [path.read_text() for path in list_logs()] == ["line\n"] * 2, 120, "the logs")
+        client.submit_job(["sh", "-c", "echo line; exec sleep 600"], nodes=1, walltime_s=600, id="job")
+        wait_until(lambda: client.get_job("job").nodes and client.read_job_logs("job"), 120, "the log")
         client.cancel_job("job")
-        if retention_s:
-            wait_until(lambda: not any(cluster.state_directory.glob("**/runs/*")), 120, "the deletion")
-        else:
-            list_logs()[0].unlink()  # As if that rank had not started, which must not hide the other log.
-            assert client.read_job_log_chunks("job", {0: 0, 1: 0}) == {1: b"line\n"}
-            list_logs()[0].unlink()
-        with pytest.raises(NodeleaseError, match="run_log_retention_s=3" if retention_s else "has no log"):
+        wait_until(lambda: not any(cluster.state_directory.glob("**/runs/*")), 120, "the deletion")
+        with pytest.raises(NodeleaseError, match="run_log_retention_s=3"):
             client.read_job_logs("job")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a silent rank has no file either")
-def test_deleted_log_of_a_timed_out_job_is_an_error(start_cluster):
-    cluster = start_cluster(1, 1, replicas=1, policy={"urgent_headroom_nodes": 0})
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(2, 1, replicas=1, policy={"urgent_headroom_nodes": 0})
 
+
+def run_job(client, job_id, state, script, directory):
+    """Run `script` on two nodes, and give both ranks `state`."""
+    last_command = "exit 0" if state == "exited" else "exec sleep 600"
+    command = ["sh", "-c", f"trap '' TERM; {script}; touch started$NODELEASE_RANK; {last_command}"]
+    walltime_s = 4 if state == "timed_out" else 600
+    client.submit_job(command, nodes=2, walltime_s=walltime_s, id=job_id, working_directory=str(directory))
+    if state == "killed":
+        wait_until(lambda: len(list(directory.glob("started*"))) == 2, 120, "the ranks")
+        client.cancel_job(job_id)
+    assert [rank.state for rank in client.wait_for_job(job_id, timeout_s=120).ranks] == [state] * 2
+
+
+@pytest.mark.parametrize("state", ["exited", "timed_out", "killed"])
+def test_log_of_a_silent_rank_is_empty(cluster, state, tmp_path):
+    with Client(cluster.client_config_path) as client:
+        run_job(client, job_id := f"silent_{state}", state, "true", tmp_path)
+        assert [client.read_job_logs(job_id, rank=rank) for rank in range(2)] == [b"", b""]
+
+
+@pytest.mark.parametrize("state", ["exited", "timed_out", "killed"])
+def test_deleted_log_is_an_error_and_hides_no_other(cluster, state, tmp_path):
     def list_logs():
-        return list(cluster.state_directory.glob("**/runs/*/*.log"))
+        return sorted(cluster.state_directory.glob(f"**/runs/*{job_id}*/*.log"))
 
     with Client(cluster.client_config_path) as client:
-        client.submit_job(["sh", "-c", "echo line; exec sleep 600"], nodes=1, walltime_s=5, id="job")
-        client.wait_for_job("job", timeout_s=120)
-        wait_until(lambda: [path.read_text() for path in list_logs()] == ["line\n"], 120, "the log")
+        run_job(client, job_id := f"deleted_{state}", state, "echo line", tmp_path)
+        wait_until(lambda: [path.read_text() for path in list_logs()] == ["line\n"] * 2, 120, "the logs")
+        list_logs()[0].unlink()
+        with pytest.raises(NodeleaseError, match="it was deleted"):
+            client.read_job_logs(job_id, rank=0)
+        assert client.read_job_logs(job_id, rank=1) == b"line\n"
         list_logs()[0].unlink()
         with pytest.raises(NodeleaseError, match="has no log"):
-            client.read_job_logs("job")
+            client.read_job_logs(job_id, rank=1)

@@ -196,7 +196,11 @@ class Launcher:
         self._close_server()
 
     def complete_report(self, report: NodeReport) -> None:
-        if (group := self._group) is not None and group.epoch == report.epoch:
+        if (group := self._group) is None:
+            return
+        if group.epoch == report.command_epoch and not group.has_open_ranks:
+            report.log_bytes = 0 if self._unsaved_log is None else self._unsaved_log.copies[0][1]
+        if group.epoch == report.epoch:
             report.is_world, report.failure = self._reported_state = (group.is_world, group.failure)
             report.step_count = group.step_count  # A change waits for the next heartbeat.
             if group.failed_at_s is None and (report.failure or report.exit_code or report.end_reason):

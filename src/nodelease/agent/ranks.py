@@ -45,6 +45,10 @@ class RankGroup:
     def has_ranks(self) -> bool:
         return self._rank_count > 0
 
+    @property
+    def has_open_ranks(self) -> bool:
+        return bool(self._running)
+
     def start_ranks(self, start_by_s: float | None) -> None:
         context, step, command = self.context, self.context.command_step, self.context.command
         environment = unpack_variables(command.inheritance) | command.environment

@@ -325,9 +325,7 @@ class AgentService:
             outcome, unsaved = ending.outcome, ending.unsaved
             if outcome.kind in reclaimed_kinds:
                 outcome = replace(outcome, kind="reclaimed")
-            # A sync would delay the report of a walltime's end, but never that of a revoked node.
-            is_synced = ending.outcome.kind != "reclaimed" or self._fence.is_revoked
-            if unsaved is not None and not queue_id and is_synced:
+            if unsaved is not None and not queue_id:
                 self._fence.begin_log_sync(read_clock_s())
                 self._saver.sync_rank_log(unsaved, partial(self._handle_log_sync, outcome.epoch))
             if unsaved is None or not queue_id:

@@ -205,6 +205,7 @@ class RunRecord(StoredRecord):
     lost_epochs: dict[str, int] = {}  # By node, of the fences that let a lost rank run until the walltime.
     is_interrupted: bool = False  # As in `NodeReport`, on any node since the latest start.
     kill_reasons: dict[str, set[int]] = {}  # The ranks that have reported each.
+    log_sizes_bytes: dict[int, int] = {}  # By rank, of those whose agents have reported one.
 
     @property
     def reported_state(self) -> RunState:

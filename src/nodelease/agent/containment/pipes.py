@@ -87,9 +87,9 @@ class OutputPipes:
             return attempt.list_unsaved_files(self.owner)
         # Also after the run's own notice, or a kill because its world has failed.
         has_exited = attempt.get_kind() == "exited" or attempt.kill_kind in (None, "cancelled")
-        self._rank_log.append(b"", requires_file=has_exited)  # A missing log would count as a lost one.
+        self._rank_log.append(b"", requires_file=has_exited)  # A leader of 0.5.0 expects the file.
         self._report_rank_error(filter_error)
-        if not has_exited or (file := self._rank_log.file) is None:
+        if (file := self._rank_log.file) is None:
             return None
         return UnsavedFiles([(file.job, file.size_bytes)], "", self.owner)
 

@@ -46,6 +46,8 @@ class _LogFile(NamedTuple):
                     cause = self.deletion_error
                 elif not self.must_exist:
                     return self.notice[offset:]
+                else:
+                    cause = "it was deleted, or its node has not copied it yet"
             raise NodeleaseError(f"cannot read the output file {self.path}: {cause}") from None
 
     def _lacks_all_logs(self) -> bool:
@@ -85,9 +87,10 @@ def _locate_log(call: Call, run: Run, rank: int, restart: int | None) -> _LogFil
     notice = format_loss_notice(record.output_errors.get(rank, ""))
     if state == "not_started":
         return _LogFile(path, notice, must_exist=False)
-    # An agent creates no file for a rank that has reached its walltime without output.
-    deletion_error = _explain_missing_logs(ledger, run, may_lack_file=bool(notice) or state == "timed_out")
-    return _LogFile(path, notice, state == "exited" and not notice, deletion_error)
+    size_bytes = record.log_sizes_bytes.get(rank)  # Unknown for a lost rank, or from an agent of 0.5.0.
+    may_lack_file = bool(notice) or size_bytes == 0 or (size_bytes is None and state == "timed_out")
+    must_exist = not may_lack_file and (size_bytes is not None or state == "exited")
+    return _LogFile(path, notice, must_exist, _explain_missing_logs(ledger, run, may_lack_file=may_lack_file))
 
 
 def _explain_missing_logs(ledger: Ledger, run: Run, *, may_lack_file: bool) -> str:

@@ -88,7 +88,7 @@ def _restart_run(ledger: Ledger, run: Run) -> None:
     record.reason = failure.description if failure else None
     record.restart_count, record.restart_time_s = record.restart_count + 1, ledger.now_s
     record.rank_states, record.exit_codes, record.output_errors = [], [], {}
-    record.is_interrupted, record.kill_reasons = False, {}
+    record.is_interrupted, record.kill_reasons, record.log_sizes_bytes = False, {}, {}
     record.first_failure, record.is_world, record.end_time_s = None, False, None
     if record.urgent:
         record.state, record.urgent.clock_id = "starting", ledger.clock_id

@@ -117,12 +117,18 @@ def end_exited_ranks(ledger: Ledger, run: Run, names: list[str]) -> bool:
 
 def _record_errors(ledger: Ledger, run: Run, node: Node, index: int, report: NodeReport) -> None:
     """Agents repeat these to a new leader, so they are stored with the run's next change."""
+    _record_log_size(run, index, report)
     if report.output_error:
         run.record.output_errors[index] = report.output_error
     if description := report.failure[:MAX_FAILURE_LENGTH]:
         _record_failure(
             ledger, run, RankFailure(ledger.now_s, description, None, _get_agent_time(ledger, node))
         )
+
+
+def _record_log_size(run: Run, index: int, report: NodeReport) -> None:
+    if report.log_bytes is not None and report.command_epoch == run.record.epoch:
+        run.record.log_sizes_bytes[index] = report.log_bytes
 
 
 def apply_stop_report(ledger: Ledger, node: Node, report: NodeReport, heard_time_s: float) -> None:
@@ -149,6 +155,7 @@ def apply_stop_report(ledger: Ledger, node: Node, report: NodeReport, heard_time
         is_started = record.rank_states[index] == "running" or (is_own_command and report.is_started)
         if record.urgent and not is_started and (index == 0 or not record.spec.is_once):
             record.urgent.unconfirmed_start_count += 1
+        _record_log_size(run, index, report)
         start_log_wait(ledger, run, node, report)
         end_rank(ledger, run, node, "killed")
     elif report.state == "faulty" and report.epoch == node.state.epoch:
