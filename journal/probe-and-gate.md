@@ -37,3 +37,30 @@ records is a second, independent check. Locks are per epoch, not per owner, so A
 - The fault tests found one scheduler bug. An intent with grace 0 that was sent as the store lost its quorum
   committed 40 s later, and the next leader refused the request but still revoked its 32 nodes. The scheduler
   now confirms a store round trip before it writes an intent, and the unchanged test passes.
+
+## 869 repeated tasks under starved model agents
+
+One run with 20,000 model agents failed the gate with 869 `repeated_task` violations. Its processes of 2,000 agents had stalled for
+up to 23 s, and 41 leases had expired. Its records were not kept, so the failure was reproduced small: 7 slots, tasks of 6 s, a
+lease of 4 s with a margin of 4 s, and SIGSTOP for one process.
+
+| Paused | Pause | Tasks that ran again | Violations | Their first attempts |
+| --- | --- | --- | --- | --- |
+| 5 of 20 model agents | 6 s | 0 | 0 | |
+| The same | 20 s | 35 | 35 | All "ended" at the instant of the SIGCONT, over 15 s after the lease |
+| The same, after the fix | 20 s | 35 | 0 | Killed at the end of the lease |
+| 1 of 4 real agents | 20 s | 7 | 4 | 3 were killed. 4 ended within the lease, while their agent was silent |
+
+**The system was right.** The pilot requeued each attempt after the lease and its margin, and recorded it as `lost`. With a real
+agent, the last old attempt ended 3.9 s into the pause, and the first repeat that the gate printed began after 13.9 s. The
+guarantees allow the repeat of a finished attempt whose node stays out of reach that long.
+
+**The model was wrong.** It had no kernel timer. After a stall its overdue timers fired, so tasks that a real kernel would have killed
+wrote end records, some of them after their successors had ended. It now completes nothing after the time of its `SetKillTimer`.
+
+**The gate's verdict was right, and its words were wrong.** It knows only the faults that a test injects, so it called these attempts
+"completed undisturbed". Excusing every attempt that the pilot calls `lost` was rejected: the gate would then trust a daemon, and
+pass a bug that lets leases expire. Such a repeat still fails the gate, as `unexplained_loss`.
+
+A wrong first control paused a service host instead of an agent, and showed no repeat at all. The 20,000-node run has not been
+repeated. 41 leases explain at most 287 repeats with 7 slots, so more nodes must have been declared lost than that count shows.
