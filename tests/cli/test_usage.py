@@ -10,7 +10,8 @@ from nodelease import InvalidInputError
 from nodelease.api.endpoints import create_response
 from nodelease.cli.main import NOUNS
 
-URGENT = "urgent request --nodes 2 --deadline 5 --walltime 5"
+URGENT_WITHOUT_DEADLINE = "urgent request --nodes 2 --walltime 5"
+URGENT = f"{URGENT_WITHOUT_DEADLINE} --deadline 5"
 
 
 @pytest.mark.parametrize(
@@ -36,8 +37,8 @@ URGENT = "urgent request --nodes 2 --deadline 5 --walltime 5"
         ("task wait --pilot tomo --timeout soon", ["--timeout='soon'"]),
         ("task cancel --pilot tomo", ["--all"]),
         (URGENT, ["COMMAND"]),
-        (f"{URGENT} --deadline 0 -- true", ["--deadline=0"]),
-        (f"{URGENT} --deadline=-5 -- true", ["--deadline='-5'"]),
+        (f"{URGENT_WITHOUT_DEADLINE} --deadline 0 -- true", ["--deadline=0"]),
+        (f"{URGENT_WITHOUT_DEADLINE} --deadline=-5 -- true", ["--deadline='-5'"]),
         (f"{URGENT} --grace nan -- true", ["--grace='nan'"]),
         (f"{URGENT} --id 'a b' -- true", ["id='a b'"]),
         (f"{URGENT} --node 3 -- true", ["--node"]),
@@ -82,7 +83,15 @@ def test_server_error_names_the_option(mock_api, run_json):
 
 def test_unavailable_request_has_exit_code_4(mock_api, run_json):
     config_path = mock_api.write_config(mock_api.start_frozen_server())
-    arguments = [*URGENT.split(), "--deadline=0.3", "--config", config_path, "--", "echo", "--json"]
+    arguments = [
+        *URGENT_WITHOUT_DEADLINE.split(),
+        "--deadline=0.3",
+        "--config",
+        config_path,
+        "--",
+        "echo",
+        "--json",
+    ]
     answer = run_json(*arguments, exit_code=4)
     assert (answer["status"], answer["argv"]) == ("unavailable", ["echo", "--json"])
 
