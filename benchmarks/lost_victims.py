@@ -76,7 +76,6 @@ def measure_lost_victims(options: argparse.Namespace) -> bool:
         mock.patch("nodelease.local.cluster.create_topology", return_value=topology),
         RoutedCluster.create(
             Path(directory, "cluster"),
-            node={"shared_paths": [evidence_parent]},
             gateway={"process_count": options.gateways},
         ) as cluster,
         Workload(

@@ -11,10 +11,9 @@ from pathlib import Path
 import pytest
 
 from nodelease import Client
-from nodelease.local.state_directory import delete_paths
 from nodelease.protocol.node import NodeReport
 from tests.agent.harness import open_site, wait_until
-from tests.agent.test_containment import AGENT_USERS, IS_ROOT, with_agent
+from tests.agent.test_containment import IS_ROOT, with_agent
 from tests.agent.test_starts import requires_fuse
 from tests.slow_file_system import mount_slow_file_system
 
@@ -89,47 +88,6 @@ async def test_first_pid_differs_between_grants(site):
     assert len(pids) > 1
 
 
-@pytest.fixture
-def create_entry():
-    """Return a function that creates a directory in the machine's /tmp, or replaces it."""
-    path = Path("/tmp", f"nodelease test-{uuid.uuid4().hex}")
-
-    def create():
-        delete_paths([path])
-        path.mkdir()
-        path.chmod(0o777)
-        return path
-
-    yield create
-    delete_paths([path])
-
-
-USES = {  # Test ID: a function of a directory. It returns the (command, options) that create `result` there.
-    "working_directory": lambda path: ("touch result", {"working_directory": str(path)}),
-    "argument": lambda path: (("touch", f"{path}/result"), {}),
-    "variable": lambda path: ('touch "${DATA#*:}/result"', {"environment": {"DATA": f"/tmp/other:{path}"}}),
-    "tmp_itself": lambda path: (f'touch "$(pwd -P)/{path.name}/result"', {"working_directory": "/tmp/"}),
-}
-
-
-@pytest.mark.parametrize("user", AGENT_USERS)
-@with_agent
-async def test_command_reaches_the_machine_entry_that_it_names(site, user, create_entry):
-    pilot = await site.grant_to_pilot(1, user=user)
-    path = create_entry()
-    assert path.name not in await run_script(pilot, 100, "ls -A /tmp")
-    for task_id, create_command in enumerate(USES.values(), 1):
-        script, options = create_command(create_entry())  # Replaced while it is mounted.
-        await run_script(pilot, task_id, script, **options)
-        assert (path / "result").exists(), script
-
-    await site.revoke(2)
-    storage_paths = list((site.directory / "run").glob(".nodelease-private-*"))
-    await site.grant_to_pilot(3)
-    await wait_until(lambda: not all(map(Path.exists, storage_paths)))
-    assert (path / "result").exists()  # The deletion of the private directory does not follow the mount.
-
-
 @pytest.mark.skipif(not IS_ROOT, reason="needs a root agent")
 def test_link_in_the_machine_directory_gives_no_access_to_its_target():
     async def run_test(link):
@@ -137,6 +95,8 @@ def test_link_in_the_machine_directory_gives_no_access_to_its_target():
             (target := site.directory / "secret" / "inner").mkdir(parents=True)
             target.parent.chmod(0o700)
             link.symlink_to(target)
+            with site.config_path.open("a") as file:
+                file.write(f'node = {{shared_paths = ["{link}"]}}')
             await site.start_daemon()
             pilot = await site.grant_to_pilot(1, user="nobody")
             script = f"ls {link}/ 2>&1; grep CapEff /proc/self/status"
@@ -156,7 +116,8 @@ def test_hung_mount_in_the_machine_directory_blocks_neither_the_init_nor_the_age
         async with open_site() as site:
             with site.config_path.open("a") as file:
                 file.write(
-                    f'health_hook = [{{name = "hung", command = ["{mount_point}/check"], timeout_s = 0.1}}]'
+                    f'health_hook = [{{name = "hung", command = ["{mount_point}/check"], timeout_s = 0.1}}]\n'
+                    f'node = {{shared_paths = ["{mount_point}"]}}'
                 )
             file_system.pause_server()
             await site.start_daemon()

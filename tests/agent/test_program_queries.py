@@ -3,12 +3,13 @@ import os
 import pwd
 
 from nodelease.agent import program_queries
+from nodelease.agent.containment.private_paths import PrivatePaths
 from nodelease.protocol.node import ProgramQuery
 
 
 async def check_concurrent_queries():
     answers, user = asyncio.Queue(), pwd.getpwuid(os.geteuid()).pw_name
-    queries = program_queries.ProgramQueries(answers.put_nowait)
+    queries = program_queries.ProgramQueries(answers.put_nowait, PrivatePaths())
     query_ids = set(range(2 * program_queries.MAX_CHILD_COUNT))
     for query_id in query_ids:
         queries.start_lookup(ProgramQuery(query_id, user, "/absent", "/", None))

@@ -67,7 +67,7 @@ class StartProcess(Message):
     spool_offset: int | None = None  # Of the outcome's cell. The fence's caller sets it.
     stale_directories: tuple[str, ...] = ()  # Of the `Launch`.
     cpu_indices: tuple[int, ...] = ()  # The process's affinity. Empty: the agent's.
-    run_command: Command | None = None  # Of a step server, whose steps must reach the paths that it names.
+    is_step_server: bool = False
     limits: ResourceLimits | None = None  # Of a task. A rank has the whole node.
     is_log_shared: bool = False  # Other ranks write to the same log, so it takes only whole lines.
     time_out_at_s: float = math.inf  # The init kills it then, also while the agent is stopped.

@@ -18,6 +18,7 @@ from nodelease import linux
 from nodelease.agent.containment.cgroups import CgroupTree, create_cgroup_tree, has_unified_hierarchy
 from nodelease.agent.containment.namespaces import NamespaceSettings, VirtualHost
 from nodelease.agent.containment.private_directories import DirectoryStorage
+from nodelease.agent.containment.private_paths import PrivatePaths
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.gpus import select_device_variables, select_gpu_devices
 from nodelease.agent.holder_exit import HolderExit, HolderOptions
@@ -62,6 +63,7 @@ class AgentOptions:
     # and reach its terminal. The local cluster turns it on; see journal/handoff-latency.md.
     shares_session: bool = False
     hosts_file: str | None = None  # With it, commands have the host name `name`, and this /etc/hosts.
+    tmpdir_prefix: str | None = None  # Of each grant's TMPDIR if no directory is private. Default: in /tmp.
     # Ends every process of an owner's account with its grant; see logins.py. It is off by default because
     # on a shared machine it would end that user's other work. The supplied systemd unit turns it on.
     is_dedicated: bool = False
@@ -125,12 +127,13 @@ def _create_namespace_settings(
         options.run_directory,
         daemon_tag,
         uses_run_directory=host is not None,
+        unmounted_prefix=options.tmpdir_prefix,
     )
     own_paths = [config.output_directory, str(options.run_directory), sys.prefix, sys.base_prefix, __file__]
     paths = [*config.node.shared_paths, *own_paths, *os.get_exec_path()]
     return NamespaceSettings(
         storage,
-        tuple({*map(os.path.abspath, paths), *list_real_paths(paths)}),
+        PrivatePaths.create(storage.path_prefixes, [*map(os.path.abspath, paths), *list_real_paths(paths)]),
         host,
         select_device_variables(os.environ),
     )

@@ -10,8 +10,10 @@ from collections.abc import Callable
 
 from nodelease import linux
 from nodelease.agent.account import Account
+from nodelease.agent.containment.private_paths import PrivatePaths
 from nodelease.agent.forking import fork_detached_child
 from nodelease.program_lookup import explain_missing_program
+from nodelease.protocol.limits import truncate_text
 from nodelease.protocol.node import ProgramAnswer, ProgramQuery
 
 MAX_CHILD_COUNT = 4
@@ -22,13 +24,17 @@ _FOUND = b"\0"
 
 
 class ProgramQueries:
-    def __init__(self, send_answer: Callable[[ProgramAnswer], None]) -> None:
+    def __init__(self, send_answer: Callable[[ProgramAnswer], None], private_paths: PrivatePaths) -> None:
         self._send_answer = send_answer
+        self._private_paths = private_paths
         self._child_count = 0
         self._queue: deque[tuple[float, ProgramQuery]] = deque(maxlen=MAX_QUEUED_COUNT)  # With expiry times.
 
     def start_lookup(self, query: ProgramQuery) -> None:
         """Send no answer if the lookup is inconclusive. The leader does not depend on one."""
+        if error := self._private_paths.explain_private_path("working_directory", query.working_directory):
+            self._send_answer(ProgramAnswer(query.id, truncate_text(error)))
+            return
         if self._child_count >= MAX_CHILD_COUNT:
             self._queue.append((time.monotonic() + LOOKUP_TIMEOUT_S, query))
             return

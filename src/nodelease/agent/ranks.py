@@ -67,7 +67,7 @@ class RankGroup:
         argv = (sys.executable, "-S", "-P", "-m", "nodelease.launch")
         environment = variables | {"PYTHONPATH": get_python_path()}
         command = Command(argv, "/", environment)
-        self.commands.append(StartProcess(self.server_id, command, run_command=self.context.command))
+        self.commands.append(StartProcess(self.server_id, command, is_step_server=True))
 
     def handle_rank_start(self, message: RankStarted) -> list[RankStarted]:
         """Return the message for the fence once the init has reported every rank."""

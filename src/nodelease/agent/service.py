@@ -99,7 +99,7 @@ class AgentService:
         self._sentinel, self._holder_exit = sentinel, holder_exit
         boot_id = secrets.token_hex(16)
         self.link = LeaderLink(AgentHello(boot_id, description), SchedulerToAgent, self._handle_scheduler)
-        self._program_queries = ProgramQueries(self.link.send)
+        self._program_queries = ProgramQueries(self.link.send, settings.namespaces.private_paths)
         self.pilot_handler = Handler(
             PilotToAgent, lambda _: None, self._handle_pilot, self._handle_disconnect
         )

@@ -32,6 +32,7 @@ from nodelease.functions.dask_guards import get_hash_seed, select_task_shuffle
 from nodelease.functions.module_path import add_module_path
 from nodelease.functions.open_files import PATTERNS_VARIABLE, encode_patterns
 from nodelease.functions.payload_files import PayloadFiles
+from nodelease.protocol.commands import PAYLOAD_VARIABLE
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError, UnavailableError
 from nodelease.protocol.inheritance import Inheritance
 from nodelease.protocol.tasks import MAX_NAME_LENGTH, TaskResult, TaskSpec
@@ -107,8 +108,9 @@ class Executor(concurrent.futures.Executor):
         capture_inheritance(export)  # An invalid `export` raises here, and not in each future.
         self._client = QueueClient(config_path)
         self._cursor = self._client.read_task_results(pilot).next_cursor
+        self._environment[PAYLOAD_VARIABLE] = resolve_directory(payload_directory or self._working_directory)
         self._payload_files = PayloadFiles(
-            Path(resolve_directory(payload_directory or self._working_directory)),
+            Path(self._environment[PAYLOAD_VARIABLE]),
             f"{load_client_config(config_path).endpoints}/{pilot}",
         )
         self._payload_files.delete_abandoned_files(

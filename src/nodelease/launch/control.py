@@ -4,11 +4,11 @@ from typing import Literal
 
 from nodelease.launch.layout import derive_key
 from nodelease.protocol.limits import Count
-from nodelease.protocol.message import Command, Message
+from nodelease.protocol.message import Message
 
 MAX_PACKET_BYTES = 4096
 RUN_TAG_BYTES = 16
-LOST_FILES_EXIT_CODE = 74  # EX_IOERR. It replaces 0 if a private directory may have lost the command's files.
+LOST_FILES_EXIT_CODE = 74  # EX_IOERR. It replaces 0 if a killed process may have left a file incomplete.
 
 # A peer sends the run's tag to the launch port, and gets one of these. The step server sends the first.
 ACCEPTED, UNKNOWN_RUN, ENDED_RUN = b"+", b"?", b"-"
@@ -51,19 +51,6 @@ class StepsCounted(Message):
     """The steps that run on this node besides the command, for display. At most one is sent in a second."""
 
     step_count: Count
-
-
-class DirectoryRequest(Message):
-    """A line of JSON to the init, on the server's standard input, before and after each rank of a step."""
-
-    command: Command
-    exit_code: int | None = None  # None before the start.
-    conflict_count: int = 0  # Of the reply before the start.
-
-
-class DirectoryReply(Message):
-    error: str = ""
-    conflict_count: int = 0
 
 
 AgentToServer = ContextFile | NewConnection | RankExited

@@ -6,17 +6,15 @@ import fcntl
 import os
 import resource
 import signal
-import stat
 import subprocess
 import termios
 from collections.abc import Callable
 
-import msgspec
 from msgspec.structs import replace
 
 from nodelease import linux
 from nodelease.launch.channel import Channel
-from nodelease.launch.control import LOST_FILES_EXIT_CODE, DirectoryReply, DirectoryRequest
+from nodelease.launch.control import LOST_FILES_EXIT_CODE
 from nodelease.launch.environment import RUN_DIGEST_VARIABLE, create_rank_variables
 from nodelease.launch.layout import RunContext, describe_exit, describe_rank, select_cpus
 from nodelease.launch.messages import (
@@ -118,8 +116,6 @@ class StepProcesses:
     async def _run_rank(self, local_rank: int) -> None:
         with contextlib.ExitStack() as stack:
             try:
-                if (preparation := _call_init(DirectoryRequest(self._command))).error:
-                    raise OSError(preparation.error)
                 process, readers = self._start_rank(local_rank, stack)
             except (OSError, ValueError, subprocess.SubprocessError) as error:
                 notice = f"nodelease: cannot start the command on {self._context.node_name}: {error}\n"
@@ -143,10 +139,6 @@ class StepProcesses:
             if exit_code == 0 and filter_wait.has_unfinished_file:
                 self._channel.send(Output(local_rank, 2, f"nodelease: {UNFINISHED_FILTER_ERROR}\n".encode()))
                 exit_code = LOST_FILES_EXIT_CODE
-            request = DirectoryRequest(self._command, exit_code, preparation.conflict_count)
-            if exit_code >= 0 and (cause := _call_init(request).error):
-                self._channel.send(Output(local_rank, 2, f"nodelease: {cause}\n".encode()))
-                exit_code = exit_code or LOST_FILES_EXIT_CODE
             self._handle_exit(local_rank, exit_code)
 
     async def _end_process_group(self, group_id: int, exit_code: int) -> FilterWait:
@@ -271,16 +263,6 @@ def _list_descendant_groups(child_pids: set[int]) -> set[int]:
 
 def _read_ids(proc_pid: int | str, field: bytes) -> list[int]:
     return list(map(int, linux.get_status_field(linux.read_proc_file(f"{proc_pid}/status"), field)))
-
-
-def _call_init(request: DirectoryRequest) -> DirectoryReply:
-    """Only the init can mount and see the machine's temporary files. Its event loop never blocks."""
-    if not stat.S_ISSOCK(os.fstat(0).st_mode):  # An agent of 0.4.0 runs on after the upgrade of its files.
-        return DirectoryReply()
-    with open(0, "wb", closefd=False) as writer:
-        writer.write(msgspec.json.encode(request) + b"\n")
-    with open(0, "rb", closefd=False) as reader:
-        return msgspec.json.decode(reader.readline(), type=DirectoryReply)
 
 
 async def _wait_until_readable(descriptor: int) -> None:

@@ -365,7 +365,9 @@ class LocalCluster:
 
     def _kill_processes(self) -> int:
         roots = self._state.list_process_ids()
-        return kill_process_trees(roots, f"{MARKER_VARIABLE}={self._state.path}")
+        process_count = kill_process_trees(roots, f"{MARKER_VARIABLE}={self._state.path}")
+        self._state.delete_temporary_files()
+        return process_count
 
     def _find_pid(self, name: str) -> int | None:
         process_id = self._state.read_process_id(name)

@@ -22,8 +22,8 @@ from nodelease.transport.tls import Identity
 _SOURCE_HOST = "127.0.0.1"
 # The store shares its disk and its processors with all nodes, and no member can lose its machine alone.
 _ONE_MACHINE_TIMEOUTS = {"store_election_timeout_s": 0.5}
-# The submitter has the same /tmp and /var/tmp as the nodes, and expects a command's files there.
-_ONE_MACHINE_NODE_SETTINGS = {"private_directories": ["/dev/shm"]}
+# The submitter has the same temporary directories as the nodes, and expects a command's files there.
+_ONE_MACHINE_NODE_SETTINGS: dict[str, object] = {"private_directories": []}
 _CA_FILE_PATTERN = re.compile(r'^ca_file = "/.*/tls/ca\.pem"\n', re.MULTILINE)
 
 

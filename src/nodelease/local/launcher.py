@@ -107,6 +107,7 @@ def _run_daemon(state: StateDirectory, manifest: Manifest, config: SiteConfig, d
 
             run_service_host(state.site_config_path, daemon.name, daemon.host, data_directory)
         case "node":
+            tmpdir = state.create_node_tmpdir(daemon.name)
             options = AgentOptions(
                 name=daemon.name,
                 address=daemon.address,
@@ -114,6 +115,7 @@ def _run_daemon(state: StateDirectory, manifest: Manifest, config: SiteConfig, d
                 slots=manifest.topology.slots,
                 shares_session=True,
                 hosts_file=str(state.hosts_path),
+                tmpdir_prefix=f"{tmpdir}/" if tmpdir else None,
             )
             run_agent(config, options)
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import hashlib
 import os
 import shutil
 from collections.abc import Iterable, Iterator
@@ -46,6 +47,10 @@ class StateDirectory:
         self.data_directory = self.path / "data"
         self.log_directory = self.path / "logs"
         self.pid_directory = self.path / "pids"
+        # It has the grants' TMPDIR, whose path must be short enough for a Unix socket.
+        self._temporary_directory = Path(
+            "/tmp", f"nodelease-{hashlib.sha256(bytes(self.path)).hexdigest()[:12]}"
+        )
         self.subdirectories = [
             self.tls_directory,
             self.output_directory,
@@ -70,6 +75,23 @@ class StateDirectory:
         for directory in self.subdirectories:
             directory.mkdir(mode=0o700, exist_ok=True)
         write_site_id([*unmarked_directories, self.data_directory])
+
+    def create_node_tmpdir(self, name: str) -> Path | None:
+        """Return a directory for the temporary files of the node `name`, or None if it cannot be created."""
+        path = self._temporary_directory / name
+        with contextlib.suppress(OSError):
+            for directory in (path.parent, path):
+                directory.mkdir(mode=0o700, exist_ok=True)
+                if not _is_own_path(directory):
+                    return None
+                directory.chmod(0o711)
+            return path
+        return None
+
+    def delete_temporary_files(self) -> None:
+        """No process of the cluster may be alive."""
+        if _is_own_path(self._temporary_directory):
+            delete_paths([self._temporary_directory])
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:
@@ -129,6 +151,11 @@ class StateDirectory:
 
     def list_process_ids(self) -> list[ProcessId]:
         return [record for name in self.list_recorded_names() if (record := self.read_process_id(name))]
+
+
+def _is_own_path(path: Path) -> bool:
+    """Any user can create a path with a predictable name in /tmp."""
+    return os.path.lexists(path) and path.lstat().st_uid == os.geteuid()
 
 
 def delete_paths(paths: Iterable[Path]) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 
 from nodelease.protocol.errors import InvalidInputError
 
+PAYLOAD_VARIABLE = "NODELEASE_PAYLOAD_DIRECTORY"  # Of an executor's calls. A node refuses a private one.
 MAX_QUOTED_LENGTH = 200
 MAX_PATH_LENGTH = 4095  # In characters. `chdir` takes no more bytes.
 MAX_STRING_BYTES = 2**17 - 1  # Of an argument or NAME=VALUE: MAX_ARG_STRLEN with pages of 4 KiB, less a NUL.

@@ -40,7 +40,6 @@ def start_temporary_cluster(
         evidence_parent = stack.enter_context(
             tempfile.TemporaryDirectory(prefix="nodelease-", dir=find_memory_directory() or directory)
         )
-        options["node"] = {"shared_paths": [evidence_parent], **options.get("node", {})}
         cluster = stack.enter_context(_create_cluster(directory / "cluster", node_count, slots, **options))
         stack.callback(ignore_signals)
         yield cluster, Path(evidence_parent, "evidence")

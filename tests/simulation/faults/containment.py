@@ -143,7 +143,7 @@ class Containment:
             self._send_message(RankStarted(is_in_time, self.machine.read_clock_s()))
             if not is_in_time:
                 return
-        if start.run_command is not None:
+        if start.is_step_server:
             self._start_server(start)
             return
         execution, program = (

@@ -47,7 +47,6 @@ class Attempt(Struct, eq=False):
     kill_reason: str = ""
     saved_s: float = 0.0
     is_directory_missing: bool = False
-    conflict_count: int = 0  # That of `PrivateDirectories` at the start.
 
     @property
     def time_out_at_s(self) -> float:

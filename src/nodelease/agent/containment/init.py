@@ -33,7 +33,6 @@ from nodelease.agent.containment.process_table import ProcessTable
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.containment.spawner import Spawner
 from nodelease.agent.containment.starter import Starter
-from nodelease.agent.containment.step_requests import StepRequests
 from nodelease.agent.containment.supervisor import Supervisor
 from nodelease.agent.effects import (
     CloseContainment,
@@ -96,7 +95,7 @@ class _Init:
         directories = enter_namespaces(settings.namespaces, containment_id)
         storage = settings.namespaces.storage
         tmpdir = directories.tmpdir if directories else storage.create_unmounted_tmpdir(containment_id)
-        self._environments = Environments(settings.namespaces.device_variables, directories, tmpdir)
+        self._environments = Environments(settings.namespaces, directories, tmpdir)
         self._process_table = table = ProcessTable()
         # Each thread inherits these two settings.
         signal.pthread_sigmask(signal.SIG_BLOCK, (signal.SIGCHLD, signal.SIGALRM))
@@ -109,14 +108,9 @@ class _Init:
         self._threads = CallThreads(self._run_iteration, self._prepare_thread)
         self._accounts = AccountSwitch(self._threads, self._handle_account)
         self._pipes = OutputPipes(staging, settings.output_directory, channel, poller)
-        self._supervisor = Supervisor(
-            channel, poller, table, self._pipes, settings.spool, cgroups, directories
-        )
-        self._step_requests = StepRequests(self._environments, poller)
+        self._supervisor = Supervisor(channel, poller, table, self._pipes, settings.spool, cgroups)
         spawner = Spawner(self._threads, table, cgroups)
-        self._starter = Starter(
-            self._supervisor, self._accounts, spawner, self._pipes, self._environments, self._step_requests
-        )
+        self._starter = Starter(self._supervisor, self._accounts, spawner, self._pipes, self._environments)
         self._commands: deque[AgentToInit] = deque()
         self._notice: Notice | None = None  # Until each main process has stopped, or its timeout.
         self._batch_end_s: float | None = None  # Outcomes are held back until then.
@@ -202,8 +196,6 @@ class _Init:
                 answered_attempts.append(supervisor.worker_attempts[descriptor])
             elif descriptor in supervisor.awaiting_attempts:
                 supervisor.handle_awaited_exit(descriptor)
-            elif descriptor == self._step_requests.descriptor:
-                self._step_requests.serve_request()
             else:
                 supervisor.outcomes.record_checkpoints()
         for attempt in answered_attempts:

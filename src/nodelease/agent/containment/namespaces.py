@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 from nodelease import linux
 from nodelease.agent.containment.private_directories import DirectoryStorage, PrivateDirectories
+from nodelease.agent.containment.private_paths import PrivatePaths
 
 _MIN_FIRST_PID = 300  # The kernel's RESERVED_PIDS, to which its counter wraps around.
 _MESSAGE_QUEUE_DIRECTORY = "/dev/mqueue"
@@ -26,7 +27,7 @@ class VirtualHost:
 @dataclass(frozen=True, slots=True)
 class NamespaceSettings:
     storage: DirectoryStorage = field(default_factory=lambda: DirectoryStorage({}))
-    shared_paths: tuple[str, ...] = ()  # They stay reachable, also inside a private directory.
+    private_paths: PrivatePaths = field(default_factory=PrivatePaths)
     virtual_host: VirtualHost | None = None
     device_variables: dict[str, str] = field(default_factory=dict)  # They override inherited ones.
 
@@ -49,8 +50,8 @@ def enter_namespaces(settings: NamespaceSettings, containment_id: str) -> Privat
             linux.mount_file_system("mqueue", _MESSAGE_QUEUE_DIRECTORY)
         if settings.virtual_host is not None:
             _enter_virtual_host(settings.virtual_host)
-        if paths := [path for path in settings.storage.path_prefixes if path not in settings.shared_paths]:
-            directories = PrivateDirectories(settings.storage, containment_id, paths, settings.shared_paths)
+        if settings.private_paths.directories:
+            directories = PrivateDirectories(settings.storage, containment_id, settings.private_paths)
     _randomize_next_pid()
     return directories
 

@@ -8,7 +8,6 @@ from nodelease.agent.containment.attempt import Attempt
 from nodelease.agent.containment.channel import AttemptEnded, Channel, CheckpointReported
 from nodelease.agent.containment.checkpoint_pipe import CheckpointPipe
 from nodelease.agent.containment.pipes import OutputPipes
-from nodelease.agent.containment.private_directories import PrivateDirectories
 from nodelease.agent.effects import OpenContainment
 from nodelease.agent.spool import Spool, SpoolRecord, write_record
 from nodelease.launch.control import LOST_FILES_EXIT_CODE
@@ -31,14 +30,12 @@ class OutcomeWriter:
         channel: Channel,
         pipes: OutputPipes,
         attempts: dict[AttemptId, Attempt],
-        directories: PrivateDirectories | None,
     ) -> None:
         self.checkpoint_pipe: CheckpointPipe | None = None
         self._spool = spool
         self._channel = channel
         self._pipes = pipes
         self._attempts = attempts
-        self._directories = directories
         self._spool_descriptor: int | None = None
 
     def open_grant(self, grant: OpenContainment, poller: "select.poll") -> None:
@@ -72,7 +69,6 @@ class OutcomeWriter:
             self.record_checkpoints()
         records = []
         for attempt, kind in zip(attempts, kinds, strict=True):
-            self._check_directories(attempt)
             if kind == "exited":
                 self._check_filters(attempt)
             unsaved = self._pipes.drain_pipes(attempt)
@@ -81,15 +77,6 @@ class OutcomeWriter:
             if attempt.start.spool_offset is not None:
                 write_record(self._spool_descriptor, attempt.start.spool_offset, record)
         return records
-
-    def _check_directories(self, attempt: Attempt) -> None:
-        """Fail an attempt whose files the private directories may have lost."""
-        start, exit_code = attempt.start, attempt.exit_code
-        if self._directories is None or start.run_command is not None or exit_code is None or exit_code < 0:
-            return
-        if error := self._directories.check_command_end(start.command, exit_code, attempt.conflict_count):
-            self._pipes.write_error(attempt, f"nodelease: {error}\n")
-            attempt.exit_code = exit_code or LOST_FILES_EXIT_CODE
 
     def _check_filters(self, attempt: Attempt) -> None:
         """Fail an attempt whose killed filter may not have finished a file or the result directory.

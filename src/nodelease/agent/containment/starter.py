@@ -14,7 +14,6 @@ from nodelease.agent.containment.spawner import (
     StartMissedError,
     is_node_error,
 )
-from nodelease.agent.containment.step_requests import StepRequests
 from nodelease.agent.containment.supervisor import Supervisor
 from nodelease.agent.effects import OpenContainment, StartProcess
 from nodelease.agent.process_tags import FIRST_ATTEMPT_TAG
@@ -32,7 +31,6 @@ class Starter:
         spawner: Spawner,
         pipes: OutputPipes,
         environments: Environments,
-        step_requests: StepRequests,
     ) -> None:
         self.timed_starts: list[Attempt] = []  # Those that have had a `start_by_s`.
         self._supervisor = supervisor
@@ -40,7 +38,6 @@ class Starter:
         self._spawner = spawner
         self._pipes = pipes
         self._environments = environments
-        self._step_requests = step_requests
         self._tags = itertools.count(FIRST_ATTEMPT_TAG)
 
     def open_grant(self, grant: OpenContainment) -> None:
@@ -80,10 +77,7 @@ class Starter:
             if account_error is not None:
                 raise account_error
             command, descriptors = start.command, {1: writers[0], 2: writers[1]}
-            if start.run_command is not None:
-                self._environments.prepare_command(start.run_command)
-                descriptors[0] = self._step_requests.open_socket()
-            attempt.conflict_count = self._environments.prepare_command(command)
+            self._environments.prepare_directories(command)
             if (checkpoint_pipe := supervisor.outcomes.checkpoint_pipe) is not None:
                 checkpoint_pipe.add_variable(command.environment)
             if command.worker_request is not None and self._grant.queue_id:

@@ -13,7 +13,6 @@ from nodelease.agent.containment.cgroups import ContainmentCgroups
 from nodelease.agent.containment.channel import Channel, RankStarted
 from nodelease.agent.containment.outcomes import OutcomeWriter
 from nodelease.agent.containment.pipes import OutputPipes
-from nodelease.agent.containment.private_directories import PrivateDirectories
 from nodelease.agent.containment.process_table import (
     ProcessTable,
     has_executed,
@@ -48,7 +47,6 @@ class Supervisor:
         pipes: OutputPipes,
         spool: Spool,
         cgroups: ContainmentCgroups | None,
-        directories: PrivateDirectories | None,
     ) -> None:
         self.attempts: dict[AttemptId, Attempt] = {}  # Until the outcome is published.
         self.running: dict[int, Attempt] = {}  # By the pid of the unreaped main process.
@@ -56,7 +54,7 @@ class Supervisor:
         self.worker_attempts: dict[int, Attempt] = {}  # By the descriptor of the worker's socket.
         self.awaiting_attempts: dict[int, Attempt] = {}  # By each of their `awaited_pidfds`.
         self.workers = WorkerCache()
-        self.outcomes = OutcomeWriter(spool, channel, pipes, self.attempts, directories)
+        self.outcomes = OutcomeWriter(spool, channel, pipes, self.attempts)
         self.is_closed = False
         self.time_out_at_s = math.inf  # No time limit of an attempt ends earlier.
         # Gets the pid of each child that has stopped or exited, and whether it has stopped.
@@ -149,7 +147,7 @@ class Supervisor:
         if attempt.is_awaiting_filters:
             self._end_filter_wait(attempt, kind)
         if attempt.pid in self.running:
-            if not attempt.kill_kind and attempt.start.run_command is None:
+            if not attempt.kill_kind and not attempt.start.is_step_server:
                 proc_pid = proc_pid or self._process_table.get_proc_pid(attempt.pid)
                 self._kill_main_process(attempt, kind, proc_pid)
             else:
@@ -213,7 +211,7 @@ class Supervisor:
                 attempt.kill_reason = self._cgroups.describe_oom_kill(attempt.tag, attempt.start.limits)
                 if attempt.kill_reason:
                     self._pipes.write_error(attempt, f"nodelease: {attempt.kill_reason}\n")
-            if not attempt.kill_kind and attempt.start.run_command is None:
+            if not attempt.kill_kind and not attempt.start.is_step_server:
                 is_rank = attempt.start.limits is None
                 attempt.filter_wait = FilterWait(is_failed_rank=is_rank and attempt.exit_code != 0)
             elif not attempt.awaited_pidfds and not self.is_closed:

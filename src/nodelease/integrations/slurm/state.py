@@ -116,7 +116,8 @@ class JobStateDirectory(StateDirectory):
         self.create_subdirectories()
         configuration.create_config_files(self, daemons)
         policy = settings.policy | {"allocation_start_time": time.time()}
-        configuration.update_site_config(self, timeouts=settings.timeouts, policy=policy)
+        node = {"private_directories": ()}  # The batch script may have staged files on the nodes.
+        configuration.update_site_config(self, timeouts=settings.timeouts, policy=policy, node=node)
         configuration.create_cluster_certificates(self, daemons, list(map(get_node_name, range(node_count))))
         self.pending_client_config_path.replace(self.client_config_path)
         return daemons

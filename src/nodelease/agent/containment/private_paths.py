@@ -1,0 +1,58 @@
+"""Which paths are private to a grant. It accesses no file."""
+
+import os
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from nodelease.protocol.commands import PAYLOAD_VARIABLE
+from nodelease.protocol.message import Command
+from nodelease.result_directories import STAGING_VARIABLE
+
+Entry = tuple[str, str]  # (private directory, name)
+
+
+@dataclass(frozen=True, slots=True)
+class PrivatePaths:
+    directories: tuple[str, ...] = ()
+    shared_entries: frozenset[Entry] = frozenset()  # They are the machine's.
+
+    @classmethod
+    def create(cls, directories: Iterable[str], shared_paths: Iterable[str]) -> "PrivatePaths":
+        """A shared path makes the whole entry of the private directory that contains it visible."""
+        shared_paths = set(map(_normalize_path, shared_paths))
+        directories = tuple(directory for directory in directories if directory not in shared_paths)
+        entries = (_find_entry(directories, path) for path in shared_paths)
+        return cls(directories, frozenset(filter(None, entries)))
+
+    def explain_private_path(self, parameter: str, path: str) -> str | None:
+        """Return the error for a directory that its user expects to be the machine's, if it is private."""
+        entry = _find_entry(self.directories, _normalize_path(path))
+        if entry is None or entry in self.shared_entries:
+            return None
+        return (
+            f"{parameter}={path!r} is in this node's private {entry[0]}, which is empty at the start of a "
+            "grant and deleted after it; use a shared file system, or an entry of [node] shared_paths"
+        )
+
+    def validate_command(self, command: Command) -> None:
+        """Raise ValueError if the working, result or payload directory of `command` is private."""
+        paths = {
+            "working_directory": command.working_directory,
+            "result_directory": os.path.dirname(command.environment.get(STAGING_VARIABLE, "")),
+            "payload_directory": command.environment.get(PAYLOAD_VARIABLE),
+        }
+        for parameter, path in paths.items():
+            if path and (error := self.explain_private_path(parameter, path)):
+                raise ValueError(error)
+
+
+def _normalize_path(path: str) -> str:
+    return "/" + os.path.normpath(path).lstrip("/")  # `normpath` keeps two leading slashes.
+
+
+def _find_entry(directories: Iterable[str], path: str) -> Entry | None:
+    """Return the entry that contains the normalized `path`. A private directory itself has an empty name."""
+    for directory in directories:
+        if f"{path}/".startswith(f"{directory}/"):
+            return directory, path[len(directory) + 1 :].partition("/")[0]
+    return None
