@@ -104,6 +104,7 @@ async def test_task_gets_minimal_environment_and_inline_output(site):
         "A": "b c",
         "PWD": str(site.work_directory),
         "CUDA_VISIBLE_DEVICES": "0,1",
+        "ZE_AFFINITY_MASK": "0,1",
         "NODELEASE_NODE": "node1",
         "NODELEASE_OWNER": "pilot:p",
         "NODELEASE_EPOCH": "1",

@@ -49,7 +49,7 @@ def wait_for_file(name):
 
 def test_script_runs_once_and_starts_steps(client):
     script = """
-        echo script $NODELEASE_NODE
+        echo script $(hostname) $NODELEASE_NODE $NODELEASE_NODE_RANK
         export SCAN=7
         nodelease exec -- sh -c 'echo all $NODELEASE_NODE $NODELEASE_RANK/$NODELEASE_RANK_COUNT $SCAN'
         last=$(tail -n 1 $NODELEASE_HOSTFILE)
@@ -94,12 +94,15 @@ def test_ranks_of_mpirun_get_the_rank_count_of_the_run_on_every_node(client, mpi
     assert [line for line in output.splitlines() if line.startswith("count=")] == ["count=6"] * 6
 
 
-COPIED_ENVIRONMENT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="-genvall, Intel MPI's default, copies the first node's values"
-)
+def test_no_rank_of_mpirun_gets_another_nodes_name(client, mpi):
+    argv = [mpi.launcher, "sh", "-c", 'echo "host=$(hostname) ${NODELEASE_NODE-none}"']
+    request, output = run_request(client, argv, 3, is_once=True, environment=mpi.environment)
+    names = dict(line[5:].split() for line in output.splitlines() if line.startswith("host="))
+    assert names.pop(request.nodes[0]) in (request.nodes[0], "none")
+    assert names == {name: name for name in request.nodes[1:]}
 
 
-@pytest.mark.parametrize("option", ["", pytest.param("-genvall", marks=COPIED_ENVIRONMENT)])
+@pytest.mark.parametrize("option", ["", "-genvall"])
 def test_ranks_of_hydra_get_their_node_and_the_variables_of_the_script(client, option):
     script = """
         print_values() { echo $NODELEASE_NODE $NODELEASE_NODE_RANK $SCAN $HOME $EXTRA; }
@@ -285,7 +288,7 @@ def test_notice_with_an_uncommon_signal_reaches_a_step_and_spares_its_client(cli
 
 def test_signal_ends_a_remote_shell_whose_command_it_has_ended(client):
     script = """
-        "$NODELEASE_RSH" "$NODELEASE_NODE" 'sh -c "touch started; exec sleep 600"; echo continued' &
+        "$NODELEASE_RSH" "$(hostname)" 'sh -c "touch started; exec sleep 600"; echo continued' &
         until [ -e started ]; do sleep 0.05; done
         kill $!; wait $!; echo status $?
     """

@@ -2,36 +2,28 @@
 
 from collections.abc import Mapping
 
+from nodelease.gpus import CUDA_VARIABLE, GPU_VARIABLES, read_gpu_selection
 from nodelease.protocol.errors import InvalidInputError
 
-_DEVICE_VARIABLES = (
-    "CUDA_VISIBLE_DEVICES",
-    "CUDA_DEVICE_ORDER",  # It decides which device an index means.
-    "ROCR_VISIBLE_DEVICES",
-    "HIP_VISIBLE_DEVICES",
-    "GPU_DEVICE_ORDINAL",
-    "ZE_AFFINITY_MASK",
-)
+_ORDER_VARIABLES = ("CUDA_DEVICE_ORDER", "ZE_FLAT_DEVICE_HIERARCHY")  # They decide what an index means.
 
 
-def select_device_variables(environment: Mapping[str, str]) -> dict[str, str]:
-    """Return the agent's restrictions, which hold for its commands too."""
-    return {name: environment[name] for name in _DEVICE_VARIABLES if name in environment}
+def select_device_variables(gpu_count: int, environment: Mapping[str, str]) -> dict[str, str]:
+    """Return the agent's variables that hold for its commands too. With GPUs, each has its own selection."""
+    names = _ORDER_VARIABLES if gpu_count else (*_ORDER_VARIABLES, *GPU_VARIABLES)
+    return {name: environment[name] for name in names if name in environment}
 
 
-def select_gpu_devices(gpu_count: int, environment: Mapping[str, str]) -> tuple[str, ...]:
-    """Return the index or UUID of each of `gpu_count` GPUs, or none if the agent is not restricted."""
-    if not gpu_count or (text := environment.get("CUDA_VISIBLE_DEVICES")) is None:
-        return ()
-    devices: list[str] = []
-    for item in map(str.strip, text.split(",")):
-        if item in devices or not (item.isdecimal() or item.startswith(("GPU-", "MIG-"))):
-            break  # CUDA ignores the items from the first invalid one on.
-        devices.append(item)
-    if len(devices) < gpu_count:
+def select_gpu_devices(gpu_count: int, environment: Mapping[str, str]) -> tuple[str, tuple[str, ...]]:
+    """Return the `gpu_variable` and the `gpu_devices` of the node's description."""
+    variable, devices = read_gpu_selection(environment) if gpu_count else (CUDA_VARIABLE, None)
+    if devices is not None and len(devices) < gpu_count:
+        selection = " and ".join(
+            f"{name}={environment[name]!r}" for name in GPU_VARIABLES if name in environment
+        )
         raise InvalidInputError(
-            f"$gpus exceeds the {len(devices)} devices of CUDA_VISIBLE_DEVICES={text!r}; "
+            f"$gpus exceeds the {len(devices)} devices of {selection}; "
             "lower --gpus, or list a distinct index or UUID for each GPU",
             gpus=gpu_count,
         )
-    return tuple(devices[:gpu_count])
+    return variable, tuple(devices or ())[:gpu_count]

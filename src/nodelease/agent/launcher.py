@@ -38,7 +38,7 @@ from nodelease.launch.layout import COMMAND_STEP_ID, RunContext, Step, expand_no
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.identifiers import split_address
-from nodelease.protocol.node import Grant, NodeReport
+from nodelease.protocol.node import Grant, NodeDescription, NodeReport
 from nodelease.protocol.packed_lists import unpack_host_list
 
 MAX_HELD_CONNECTION_COUNT = 64  # For each listener. The others wait in the kernel's backlog.
@@ -78,13 +78,13 @@ class Launcher:
     def __init__(
         self,
         node_name: str,
-        gpu_count: int,
+        node: NodeDescription,
         listeners: LaunchListeners,
         get_grant: Callable[[], Grant | None],
         send_to_init: Callable[[AgentToInit], None],
         request_report: Callable[[], None],
     ) -> None:
-        self._node_name, self._gpu_count, self._listeners = node_name, gpu_count, listeners
+        self._node_name, self._node, self._listeners = node_name, node, listeners
         self._get_grant, self._send_to_init, self._request_report = get_grant, send_to_init, request_report
         self._read_cores = functools.cache(read_cores)
         self._group: RankGroup | None = None  # Of the latest Grant with a command.
@@ -121,10 +121,11 @@ class Launcher:
             rank.ranks_per_node,
             rank.peer_addresses,
         )
-        names = (*_NODE_VARIABLES, "CUDA_VISIBLE_DEVICES") if self._gpu_count else _NODE_VARIABLES
-        variables = {name: value for name in names if (value := start.command.environment.get(name))}
+        variables = {
+            name: value for name in _NODE_VARIABLES if (value := start.command.environment.get(name))
+        }
         variables |= create_run_variables(secret, step, self._listeners.hostfile_path, is_once=rank.is_once)
-        variables |= create_device_defaults(select_device_variables(os.environ))
+        variables |= create_device_defaults(select_device_variables(self._node.gpus, os.environ))
         variables[SOCKET_VARIABLE] = self._listeners.local_name
         variables["NODELEASE_RESTART_COUNT"] = str(rank.restart_count)
         variables["NODELEASE_END_TIME"] = str(int(time.time() + grant.end_by_s - read_clock_s()))
@@ -137,7 +138,8 @@ class Launcher:
             rank.is_once,
             self._listeners.pmi_port,
             self._read_cores() if step.ranks_per_node > 1 else [],
-            variables["CUDA_VISIBLE_DEVICES"].split(",") if self._gpu_count else [],
+            self._node.list_gpu_devices(),
+            self._node.gpu_variable,
         )
         self._write_hostfiles(step, is_once=rank.is_once)
         self._group = group = RankGroup(context, grant.epoch)

@@ -135,7 +135,7 @@ def _create_namespace_settings(
         storage,
         PrivatePaths.create(storage.path_prefixes, [*map(os.path.abspath, paths), *list_real_paths(paths)]),
         host,
-        select_device_variables(os.environ),
+        select_device_variables(options.gpus, os.environ),
     )
 
 
@@ -150,7 +150,7 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, sentinel: Senti
     identity = Identity("agent", options.name)
     server_context = create_context(config.tls_directory, identity, is_server=True)
     client_context = create_context(config.tls_directory, identity, is_server=False)
-    gpu_devices = select_gpu_devices(options.gpus, os.environ)
+    gpu_variable, gpu_devices = select_gpu_devices(options.gpus, os.environ)
     daemon_tag = compute_daemon_tag(config.tls_directory, identity)
     linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
     service: AgentService | None = None
@@ -166,7 +166,9 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, sentinel: Senti
         host, _, port = (options.advertised_address or options.address).rpartition(":")
         address = f"{host}:{int(port) or listener.sockets[0].getsockname()[1]}"
         description = NodeDescription(address, options.slots, options.memory_mb, options.gpus, options.labels)
-        description = replace(description, gpu_devices=gpu_devices, version=VERSION)
+        description = replace(
+            description, gpu_variable=gpu_variable, gpu_devices=gpu_devices, version=VERSION
+        )
         launch_listeners = LaunchListeners(options.address, options.run_directory)
         description = replace(description, launch_port=launch_listeners.launch_port)
         holder_exit = None

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from nodelease.agent.effects import PENDING_COPY_ERROR, RANK_ATTEMPT_ID, ResourceLimits, StartProcess
+from nodelease.gpus import create_gpu_variables
 from nodelease.protocol.attempts import AttemptId, Authority, Launch, OutcomeKind, RejectReason
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import (
@@ -265,8 +266,8 @@ class Ownership:
         environment["NODELEASE_OWNER"] = self.grant.owner
         environment["NODELEASE_EPOCH"] = str(self.grant.epoch)
         if self._node.gpus:
-            devices = self._node.gpu_devices or range(self._node.gpus)
-            environment["CUDA_VISIBLE_DEVICES"] = ",".join(
-                str(devices[index]) for index in attempt.gpu_indices
+            devices = self._node.list_gpu_devices()
+            environment |= create_gpu_variables(
+                self._node.gpu_variable, [devices[index] for index in attempt.gpu_indices]
             )
         return replace(command, environment=environment)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from nodelease.agent.containment.channel import RankStarted
 from nodelease.agent.effects import RANK_ATTEMPT_ID, KillAttempt, StartProcess
 from nodelease.launch.control import RankExited, ServerToAgent, StepsCounted, WorldStarted
-from nodelease.launch.environment import create_rank_variables, get_python_path
+from nodelease.launch.environment import NODE_IDENTITY_VARIABLES, create_rank_variables, get_python_path
 from nodelease.launch.layout import RunContext, describe_exit, describe_rank, select_cpus
 from nodelease.protocol.attempts import AttemptId, Outcome
 from nodelease.protocol.inheritance import unpack_variables
@@ -57,6 +57,8 @@ class RankGroup:
                 context, step, local_rank, environment, is_launcher=context.is_once
             )
             rank_command = replace(command, environment=command.environment | variables)
+            for name in NODE_IDENTITY_VARIABLES if context.is_once else ():
+                rank_command.environment.pop(name, None)
             start = StartProcess(AttemptId(0, local_rank), rank_command, start_by_s)
             start.cpu_indices = select_cpus(context.cores, local_rank, self._rank_count)
             start.is_log_shared = self._rank_count > 1

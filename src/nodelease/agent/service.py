@@ -119,7 +119,7 @@ class AgentService:
         self._start_timer: asyncio.TimerHandle | None = None
         self.launcher = Launcher(
             name,
-            description.gpus,
+            description,
             listeners,
             lambda: self._fence.active_grant,
             self._send_run_command,

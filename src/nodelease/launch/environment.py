@@ -3,6 +3,7 @@
 import os
 import sys
 
+from nodelease.gpus import GPU_VARIABLES, RELATIVE_VARIABLES, ROCR_VARIABLE, create_gpu_variables
 from nodelease.launch.layout import RunContext, Step, derive_key, select_share
 from nodelease.protocol.identifiers import split_address
 from nodelease.protocol.inheritance import RUN_NAMES_VARIABLE
@@ -22,12 +23,11 @@ _MPI_DEFAULTS = {
     "MPIR_CVAR_PMI_VERSION": "1",  # MPICH 5 refuses to choose if it finds the variables of both protocols.
 }
 # A step's caller may replace them. Each also gets its original value under `_DEFAULT_PREFIX`.
-_REPLACEABLE_NAMES = ("MASTER_ADDR", "MASTER_PORT", "CUDA_VISIBLE_DEVICES")
-# These select devices. Their original values are those of the agent's environment, if it has any.
-_DEVICE_NAMES = (
-    *("CUDA_VISIBLE_DEVICES", "NVIDIA_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES", "HIP_VISIBLE_DEVICES"),
-    *("GPU_DEVICE_ORDINAL", "ZE_AFFINITY_MASK"),
-)
+_REPLACEABLE_NAMES = ("MASTER_ADDR", "MASTER_PORT")
+# These select devices. Their original values are the rank's, or on a node without GPUs the agent's.
+_DEVICE_NAMES = (*GPU_VARIABLES, "NVIDIA_VISIBLE_DEVICES")
+# mpirun can copy its variables to all nodes, so the command of a run with `is_once` lacks these.
+NODE_IDENTITY_VARIABLES = ("NODELEASE_NODE", "NODELEASE_NODE_RANK")
 _DEFAULT_PREFIX = "NODELEASE_DEFAULT_"
 _HANDSHAKE_TIMEOUT_S = "600"  # After it, Open MPI 5 would continue as a singleton.
 
@@ -64,6 +64,15 @@ def get_changed_variables() -> dict[str, str]:
     return {name: value for name, value in variables.items() if os.getenv(_DEFAULT_PREFIX + name) != value}
 
 
+def remove_default_devices(variables: dict[str, str]) -> dict[str, str]:
+    """Omit the selections of devices that the run has made for the node on which `variables` were set."""
+    return {
+        name: value
+        for name, value in variables.items()
+        if name not in _DEVICE_NAMES or variables.get(_DEFAULT_PREFIX + name) != value
+    }
+
+
 def create_device_defaults(device_variables: dict[str, str]) -> dict[str, str]:
     """Return the variables by which a step's client tells the node's `device_variables` from a selection."""
     return {
@@ -93,6 +102,7 @@ def create_run_variables(secret: bytes, step: Step, hostfile_path: str, *, is_on
             "HYDRA_LAUNCHER_EXEC": _REMOTE_SHELL_PATH,
             # Hydra would copy this node's variables to all ranks, so the remote shell passes the others.
             "HYDRA_ENV": "none",
+            "HYDRA_LAUNCHER_AUTOFORK": "0",  # The first node's ranks get its variables from that shell too.
             "HYDRA_LAUNCHER_EXTRA_ARGS": EXPORT_OPTION,
             "I_MPI_HYDRA_HOST_FILE": hostfile_path,
             "I_MPI_HYDRA_BOOTSTRAP": "rsh",
@@ -135,19 +145,19 @@ def create_rank_variables(
     ):
         # The nodes share a machine. Open MPI 5 finds no route between two ranks with one external address.
         defaults["OMPI_MCA_btl_tcp_if_include"] = "lo"
-    if context.gpus and not is_launcher:
-        gpus = select_share(context.gpus, local_rank, step.ranks_per_node)
-        variables["CUDA_VISIBLE_DEVICES"] = ",".join(gpus)
+    step_variables = step_variables or {}
     for name in variables.keys() & _REPLACEABLE_NAMES:
         variables[_DEFAULT_PREFIX + name] = variables[name]
-        if (value := (step_variables or {}).get(name)) is not None:
-            # Only the GPUs are a list. Every rank's share of a single value is that value.
-            variables[name] = ",".join(select_share(value.split(","), local_rank, step.ranks_per_node))
+        variables[name] = step_variables.get(name, variables[name])
+    if context.gpus:
+        variables |= _create_gpu_share(
+            context, local_rank, 1 if is_launcher else step.ranks_per_node, step_variables
+        )
     if not is_launcher:
         if step.node_count > 1 and "MASTER_ADDR" in variables:  # torchrun's options default to these.
             defaults["PET_NNODES"], defaults["PET_NODE_RANK"] = str(step.node_count), str(step.node_index)
             first_host = split_address(step.addresses[0])[0]
-            defaults["PET_MASTER_ADDR"] = (step_variables or {}).get("MASTER_ADDR", first_host)
+            defaults["PET_MASTER_ADDR"] = step_variables.get("MASTER_ADDR", first_host)
             defaults["PET_MASTER_PORT"] = variables["MASTER_PORT"]
         if step.rank_count > 1 and environment.get(MPI_VARIABLE, "").lower() != "none":
             variables |= _create_mpi_variables(context, step, local_rank)
@@ -156,6 +166,23 @@ def create_rank_variables(
     names = (name for name in variables if not name.startswith(("NODELEASE_", "PMI_", "PMIX_SERVER_")))
     variables[RUN_NAMES_VARIABLE] = ",".join(names)
     return variables
+
+
+def _create_gpu_share(
+    context: RunContext, local_rank: int, ranks_per_node: int, step_variables: dict[str, str]
+) -> dict[str, str]:
+    """Divide the node's GPUs among its ranks, or those of them that the caller of a step has selected."""
+    share = select_share(context.gpus, local_rank, ranks_per_node)
+    selections = {name: step_variables[name] for name in GPU_VARIABLES if name in step_variables}
+    variables = create_gpu_variables(context.gpu_variable, share)
+    defaults = create_device_defaults(variables)
+    if selections:
+        variables = create_gpu_variables(context.gpu_variable, context.gpus) | selections
+        if not selections.keys().isdisjoint(RELATIVE_VARIABLES):  # Their indices refer to ROCr's whole list.
+            selections.pop(ROCR_VARIABLE, None)
+        for name, text in selections.items():
+            variables[name] = ",".join(select_share(text.split(","), local_rank, ranks_per_node))
+    return variables | defaults
 
 
 def _create_mpi_variables(context: RunContext, step: Step, local_rank: int) -> dict[str, str]:

@@ -11,6 +11,7 @@ import tty
 from collections.abc import Callable
 from concurrent.futures import Future
 
+from nodelease.launch.environment import is_external_process
 from nodelease.launch.messages import ResizeTerminal, SendSignal
 from nodelease.launch.step_client import StepClient
 from nodelease.protocol.launch import RunAccess, StepResult
@@ -48,7 +49,7 @@ def run_in_foreground(
 
     async def run_step() -> StepResult:
         client = StepClient(access, node_indices, ranks_per_node, write_output or _write_output)
-        is_inside_run = os.environ.get("NODELEASE_NODE") in access.nodes
+        is_inside_run = os.getenv("NODELEASE_NODE") in access.nodes or not is_external_process(access.secret)
         arguments = (client, asyncio.get_running_loop(), has_terminal, is_inside_run)
         threading.Thread(target=_forward_signals, args=arguments, daemon=True).start()
         can_read = has_terminal or not os.isatty(0) or _is_in_foreground()

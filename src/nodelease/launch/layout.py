@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from msgspec import Struct
 
+from nodelease.gpus import CUDA_VARIABLE
 from nodelease.protocol.message import Command
 
 COMMAND_STEP_ID = "command"  # The run's own command. The init starts its ranks.
@@ -47,7 +48,8 @@ class RunContext(Struct, frozen=True):
     is_once: bool
     pmi_port: int  # On the loopback interface.
     cores: list[list[int]]  # The CPUs of each physical core.
-    gpus: list[str]  # The items of CUDA_VISIBLE_DEVICES.
+    gpus: list[str]  # As `gpu_variable` names them.
+    gpu_variable: str = CUDA_VARIABLE
 
 
 def derive_key(secret: bytes, purpose: bytes) -> bytes:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from nodelease import linux
 from nodelease.launch.channel import Channel
 from nodelease.launch.control import LOST_FILES_EXIT_CODE
-from nodelease.launch.environment import RUN_DIGEST_VARIABLE, create_rank_variables
+from nodelease.launch.environment import RUN_DIGEST_VARIABLE, create_rank_variables, remove_default_devices
 from nodelease.launch.layout import RunContext, describe_exit, describe_rank, select_cpus
 from nodelease.launch.messages import (
     Input,
@@ -171,6 +171,7 @@ class StepProcesses:
         environment = self._account_environment | unpack_variables(command.inheritance)
         environment |= {"PWD": command.working_directory} | command.environment
         exported_variables = unpack_variables(request.command.inheritance) if request.is_remote_shell else {}
+        exported_variables = remove_default_devices(exported_variables)
         environment |= exported_variables
         environment |= create_rank_variables(
             self._context,

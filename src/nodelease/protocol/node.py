@@ -55,8 +55,12 @@ class NodeDescription(Part, frozen=True):
     is_firm: bool = True  # False if a batch system may preempt the node, which then takes no loans.
     holder: Holder | None = None
     launch_port: int = 0  # On the host of `address`, where a run's other nodes and its user connect.
-    gpu_devices: tuple[str, ...] = ()  # Of the agent's CUDA_VISIBLE_DEVICES. Empty: they count from 0.
+    gpu_devices: tuple[str, ...] = ()  # As `gpu_variable` names them. Empty: they count from 0.
     version: str = ""  # The agent's release. Before 0.4.0 it is empty.
+    gpu_variable: str = "CUDA_VISIBLE_DEVICES"  # It depends on the vendor.
+
+    def list_gpu_devices(self) -> list[str]:
+        return list(self.gpu_devices or map(str, range(self.gpus)))
 
 
 def validate_description(description: NodeDescription) -> None:
@@ -64,7 +68,9 @@ def validate_description(description: NodeDescription) -> None:
     holder_id = description.holder.id if description.holder else ""
     if (length := max(map(len, (description.address, holder_id, description.version)))) > MAX_TEXT_LENGTH:
         raise InvalidInputError(f"the address, holder or version has {length=}, above {MAX_TEXT_LENGTH=}")
-    if (length := len(",".join(description.gpu_devices))) > MAX_GPU_DEVICES_LENGTH:
+    if (
+        length := len(",".join((description.gpu_variable, *description.gpu_devices)))
+    ) > MAX_GPU_DEVICES_LENGTH:
         raise InvalidInputError(f"gpu_devices has {length=}, above {MAX_GPU_DEVICES_LENGTH=}")
 
 

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 
 from nodelease.agent.launcher import Launcher
 from nodelease.launch.control import ENDED_RUN, ConnectionKind
+from nodelease.protocol.node import NodeDescription
 from tests.simulation.faults.event_loop import Process
 
 if TYPE_CHECKING:
@@ -49,7 +50,7 @@ class ControlSocket:
 class SimulatedLauncher(Launcher):
     def __init__(self, agent: Process, *callbacks: Callable) -> None:
         """`callbacks` are the last arguments of `Launcher`."""
-        super().__init__(agent.name, 0, _LISTENERS, *callbacks)
+        super().__init__(agent.name, NodeDescription("", 1), _LISTENERS, *callbacks)
         self._agent = agent
         self._loop = SimpleNamespace(
             call_soon=lambda function, *arguments: agent.call_later(0, lambda: function(*arguments)),
