@@ -8,8 +8,9 @@ import re
 import pytest
 from aetcd import rpc
 
+from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
-from nodelease.store import maintenance
+from nodelease.store import checksums, maintenance
 from nodelease.store.backup import create_backup
 from nodelease.store.status import HASH_ERROR
 from nodelease.store.writer import GENERATION_KEY, acquire_writer
@@ -19,7 +20,7 @@ COMMAND, CHANGED_COMMAND = b"rm -r /data/run-17", b"rm -r /data/run-18"
 VALUES = {f"ledger/{index:03}": b"other" for index in range(100)} | {"ledger/job": COMMAND}
 
 
-async def start_corrupt_member(store, name):
+async def start_changed_member(store, name, old_bytes, new_bytes):
     async with store.create_client() as client:
         await (await acquire_writer(client, "guard", 1)).commit(VALUES)
     path = store.directory / name / "member/snap/db"
@@ -31,11 +32,15 @@ async def start_corrupt_member(store, name):
     async with store.create_client(name) as client:
         await client.call("maintenance", "Hash", rpc.HashRequest())  # It commits the pending batch.
     store.kill_members(name)
-    path.write_bytes(path.read_bytes().replace(COMMAND, CHANGED_COMMAND))
+    path.write_bytes(path.read_bytes().replace(old_bytes, new_bytes))
     store.start_members(name)
     await store.wait_for_members()
+
+
+async def start_corrupt_member(store, name):
+    await start_changed_member(store, name, COMMAND, CHANGED_COMMAND)
     async with store.create_client(name) as client:
-        assert await client.get("ledger/job") == CHANGED_COMMAND
+        assert (await client.get_entry(b"ledger/job")).value == CHANGED_COMMAND
 
 
 async def test_corrupt_member_is_outvoted_and_reported(store, tmp_path):
@@ -91,14 +96,14 @@ async def corrupt_running_member(store, name, key="ledger/job", changed_value=CH
     """etcd maps its database into memory, so it serves the changed bytes once its read buffer is replaced."""
     await flush_database(store, name)
     async with store.create_client(name) as client:
-        pattern = re.escape(await client.get(key))
+        pattern = re.escape((await client.get_entry(key.encode())).value)
         with (store.directory / name / "member/snap/db").open("r+b") as file:
             for match in re.finditer(pattern, file.read()):
                 os.pwrite(file.fileno(), changed_value, match.start())
 
         async def is_served():
             await client.put("other", b"")
-            return await client.get(key) == changed_value
+            return (await client.get_entry(key.encode())).value == changed_value
 
         await wait_until(is_served)
 
@@ -195,6 +200,36 @@ async def test_lagging_member_passes_its_gate_once_two_members_differ(store, mon
     assert await resume_lagging_member(store, is_checked=True) == COMMAND
 
 
-@pytest.mark.xfail(reason="a member that returns before the next comparison copies a corrupt leader")
-async def test_lagging_member_copies_no_corruption_that_is_not_detected_yet(store):
-    assert await resume_lagging_member(store, is_checked=False) == COMMAND
+async def test_corruption_that_a_lagging_member_has_copied_is_not_read(store):
+    assert await resume_lagging_member(store, is_checked=False) == CHANGED_COMMAND
+    for names in ("abc", "bca", "cab"):
+        async with store.create_client(*names) as client:
+            with pytest.raises(UnavailableError, match="'ledger/job' is corrupt"):
+                await client.get("ledger/job")
+            with pytest.raises(UnavailableError, match="'ledger/job' is corrupt"):
+                await client.get_prefix("ledger/")
+            assert await client.get("ledger/000") == b"other"
+
+
+async def test_one_corrupt_checksum_is_outvoted(store):
+    checksum = checksums.compute_checksum(COMMAND)
+    await start_changed_member(store, "a", checksum, bytes(4))
+    async with store.create_client(*"abc") as client:
+        assert await client.get_prefix("ledger/") == VALUES
+
+
+async def test_checksums_follow_the_writes_of_both_releases(single_store):
+    async with single_store.create_client() as client:
+        writer = await acquire_writer(client, "guard", 1)
+        await writer.commit(dict.fromkeys(("a/1", "a/2", "a/3", "b/1"), b"new"))
+        await client.put("c/1", b"new")
+        await client.put_if_absent("d/1", b"new")
+        assert len(await client.get_prefix(checksums.PREFIX.decode())) == 6
+        # Release 0.5.0 reads and writes the plain value.
+        assert (await client.get_entry(b"a/1")).value == b"new"
+        await client.preferred_channel.kv.Put(rpc.PutRequest(key=b"a/1", value=b"old"))
+        assert await client.get_prefix("a/") == {"a/1": b"old", "a/2": b"new", "a/3": b"new"}
+        await writer.commit({}, ["b/1"], [("a/1", "a/4")])
+        await client.delete("c/1")
+        await client.delete_prefix("d/")
+        assert not await client.get_prefix(checksums.PREFIX.decode())

@@ -6,7 +6,7 @@ from nodelease.store.writer import FencedError, acquire_writer
 
 OLD_VALUES = {"key/deleted": b"old", "key/0": b"old"}
 NEW_VALUES = {f"key/{index}": b"new" for index in range(5)}
-TRANSACTION_COUNT = 7  # With two operations in a part: one cleanup, three parts stored, three applied.
+TRANSACTION_COUNT = 7  # With two values and checksums in a part: one cleanup, three stored, three applied.
 COMMIT_POINT = 4
 
 
@@ -24,7 +24,7 @@ async def test_member_restarts_after_a_commit_above_10_mib(single_store):
 
 
 async def test_split_commit_is_atomic_if_its_writer_ends_after_any_transaction(single_store, monkeypatch):
-    monkeypatch.setattr(redo_log, "MAX_PART_OPERATIONS", 2)
+    monkeypatch.setattr(redo_log, "MAX_PART_OPERATIONS", 4)
     async with single_store.create_client() as client, single_store.create_client() as failing_client:
         call, remaining_count = failing_client.call, 0
 
@@ -50,7 +50,7 @@ async def test_split_commit_is_atomic_if_its_writer_ends_after_any_transaction(s
 
 
 async def test_fenced_writer_stores_no_part(single_store, monkeypatch):
-    monkeypatch.setattr(redo_log, "MAX_PART_OPERATIONS", 2)
+    monkeypatch.setattr(redo_log, "MAX_PART_OPERATIONS", 4)
     async with single_store.create_client() as client:
         old_writer = await acquire_writer(client, "guard", 1)
         await acquire_writer(client, "guard", 2)

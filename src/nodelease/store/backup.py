@@ -29,7 +29,7 @@ from nodelease.store.archive_copies import (
     list_referenced_files,
 )
 from nodelease.store.binary import find_restore_program
-from nodelease.store.client import CALL_TIMEOUT_S, StoreClient, get_first_entry
+from nodelease.store.client import CALL_TIMEOUT_S, StoreClient, create_checked_put, get_first_entry
 from nodelease.store.generations import get_record_path, record_restore, require_unused_generation
 from nodelease.store.integrity import list_differing_members
 from nodelease.store.maintenance import clear_space_alarms
@@ -180,8 +180,8 @@ async def restore_backup(
                 await clear_space_alarms(client)
                 try:  # Exactly these writes, so that all members restore the same revisions.
                     for key, value in (*revocations, (GENERATION_KEY, str(generation).encode())):
-                        request = rpc.PutRequest(key=key, value=value)
-                        await client.preferred_channel.kv.Put(request, timeout=START_TIMEOUT_S)
+                        request = rpc.TxnRequest(success=create_checked_put(key, value))
+                        await client.preferred_channel.kv.Txn(request, timeout=START_TIMEOUT_S)
                 except grpc.RpcError as error:
                     raise NodeleaseError(f"cannot write {generation=}: {error.details()}") from None
                 await create_backup(client, staged_path)

@@ -15,6 +15,7 @@ from aetcd import rpc
 from nodelease.config import SiteConfig, StoreMember
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
+from nodelease.store import checksums
 from nodelease.store.credentials import Credentials, find_credentials
 
 CALL_TIMEOUT_S = 10.0
@@ -146,7 +147,21 @@ class StoreClient:
         return await self._read_range(*get_prefix_range(prefix))
 
     async def _read_range(self, start: bytes, end: bytes) -> tuple[dict[str, bytes], int]:
-        """etcd has no checksum on its database, so a second member confirms each page meanwhile."""
+        """Raise if a value differs from its checksum, as after a member has copied a corrupt database."""
+        entries, revision = await self._read_confirmed_entries(start, end)
+        if entries:
+            pages = self.iterate_pages(*checksums.get_checksum_range(start, end), is_one_revision=False)
+            checksum_entries = [entry async for _, page in pages for entry in page.kvs]
+            for key in checksums.list_corrupt_keys(entries, checksum_entries):
+                confirmed_entries, _ = await self._read_confirmed_entries(checksums.PREFIX + key, b"")
+                if checksums.list_corrupt_keys(entries, confirmed_entries):
+                    message = f"the stored value of {key.decode()!r} is corrupt; restore a backup"
+                    _logger.critical(message)
+                    raise UnavailableError(message)
+        return {entry.key.decode(): entry.value for entry in entries}, revision
+
+    async def _read_confirmed_entries(self, start: bytes, end: bytes) -> tuple[list[Any], int]:
+        """A second member confirms each page meanwhile, so that one corrupt member stops no read."""
         for _ in self.channels:
             entries: list[Any] = []
             confirmations: list[asyncio.Task[bool]] = []
@@ -160,7 +175,7 @@ class StoreClient:
                         )
                         confirmations.append(asyncio.create_task(confirmation))
                 if all(await asyncio.gather(*confirmations)):
-                    return {entry.key.decode(): entry.value for entry in entries}, revision
+                    return entries, revision
             finally:
                 for task in confirmations:
                     task.cancel()
@@ -203,23 +218,24 @@ class StoreClient:
             )
 
     async def put(self, key: str, value: bytes) -> None:
-        await self._write(create_put(key.encode(), value))
+        await self._write(create_checked_put(key.encode(), value))
 
     async def put_if_absent(self, key: str, value: bytes) -> bytes:
         """Return the key's value. It must never be deleted, or a delayed copy could create it again."""
         request = rpc.TxnRequest(
             compare=[compare_revision(key.encode(), 0)],
-            success=[create_put(key.encode(), value)],
+            success=create_checked_put(key.encode(), value),
             failure=[create_get(key.encode())],
         )
         response = await self.call("kv", "Txn", request)
         return value if response.succeeded else bytes(response.responses[0].response_range.kvs[0].value)
 
     async def delete(self, key: str) -> None:
-        await self._write(create_delete(key.encode()))
+        await self._write(create_checked_delete(key.encode()))
 
     async def delete_prefix(self, prefix: str) -> None:
-        await self._write(create_delete(prefix.encode(), prefix.encode() + b"\xff"))  # UTF-8 has no 0xff.
+        start = prefix.encode()
+        await self._write(create_checked_delete(start, start + b"\xff"))  # UTF-8 has no 0xff.
 
     async def get_usage_fraction(self, max_age_s: float = 0.0) -> float:
         """Return the size of the data and its uncompacted history, divided by `store_quota_mb`."""
@@ -231,14 +247,14 @@ class StoreClient:
                 self._usage_read_at_s = read_clock_s()
         return self._usage_fraction
 
-    async def _write(self, operation: Any) -> None:
-        """Apply `operation` under a shared guard, so that a delayed copy cannot undo a later write."""
+    async def _write(self, operations: list[Any]) -> None:
+        """Apply `operations` under a shared guard, so that a delayed copy cannot undo a later write."""
         write_id = uuid.uuid4().bytes
         guard = await self.get_entry(_WRITE_GUARD_KEY)
         while guard is None or guard.value != write_id:
             request = rpc.TxnRequest(
                 compare=[compare_revision(_WRITE_GUARD_KEY, guard.mod_revision if guard else 0)],
-                success=[create_put(_WRITE_GUARD_KEY, write_id), operation],
+                success=[create_put(_WRITE_GUARD_KEY, write_id), *operations],
                 failure=[create_get(_WRITE_GUARD_KEY)],
             )
             response = await self.call("kv", "Txn", request)
@@ -426,3 +442,11 @@ def create_put(key: bytes, value: bytes) -> Any:
 
 def create_delete(key: bytes, range_end: bytes = b"") -> Any:
     return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=key, range_end=range_end))
+
+
+def create_checked_put(key: bytes, value: bytes) -> list[Any]:
+    return [create_put(key, value), create_put(checksums.PREFIX + key, checksums.compute_checksum(value))]
+
+
+def create_checked_delete(key: bytes, range_end: bytes = b"") -> list[Any]:
+    return [create_delete(key, range_end), create_delete(*checksums.get_checksum_range(key, range_end))]

@@ -20,7 +20,8 @@ from nodelease.store.client import (
     HEDGE_DELAY_S,
     StoreClient,
     compare_revision,
-    create_delete,
+    create_checked_delete,
+    create_checked_put,
     create_get,
     create_put,
     get_first_entry,
@@ -105,9 +106,10 @@ class FencedWriter:
             if not self._is_usable:
                 raise FencedError(f"an earlier commit of term={self.term} under {self._key!r} failed")
             self._is_usable = False
-            operations = [create_delete(key.encode()) for key in deletes if key not in puts]
-            operations += [create_delete(start.encode(), end.encode()) for start, end in delete_ranges]
-            operations += [create_put(key.encode(), value) for key, value in puts.items()]
+            groups = [create_checked_delete(key.encode()) for key in deletes if key not in puts]
+            groups += [create_checked_delete(start.encode(), end.encode()) for start, end in delete_ranges]
+            groups += [create_checked_put(key.encode(), value) for key, value in puts.items()]
+            operations = [operation for group in groups for operation in group]
             for transaction in redo_log.create_transactions(self._key, operations):
                 guard = self._guard._replace(sequence=self._guard.sequence + 1, payload=payload)
                 await self._write_transaction(guard, transaction, timeout_s)
