@@ -95,6 +95,14 @@ def test_stored_cluster_resumes(stored_directory, client, is_restored):
     actual = remove_times(json.loads(json.dumps(read_state(client))))
     if is_restored:  # That starts generation 1, which repeats no cursor and no task id.
         expected["results"]["next_cursor"] += 1 << GENERATION_SHIFT
+        expected["waiting_job_state"] = "failed"  # It may have run since the backup.
+        if "queued_jobs" in expected:
+            jobs = map(client.get_job, expected["queued_jobs"])
+            actual["queued_jobs"] = {
+                job.id: [job.priority, job.ranks_per_node, job.is_once]
+                for job in jobs
+                if job.state == "failed"
+            }
     if is_restored and "purged_id_ranges" in expected["results"]:
         id_ranges = expected["results"]["purged_id_ranges"]
         last_id = max([expected["tasks"][-1]["id"], *(last for _, last in id_ranges)])

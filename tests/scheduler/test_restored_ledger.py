@@ -4,6 +4,7 @@ import pytest
 
 from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.scheduler.owners.runs import get_output_path
+from nodelease.scheduler.views import get_urgent_status
 from tests.scheduler.harness import Cluster
 
 
@@ -33,60 +34,56 @@ def test_run_after_a_restore_has_its_own_log_directory():
     assert directory_number >> GENERATION_SHIFT == 2  # The sequence number has the generation too.
 
 
-@pytest.mark.parametrize(
-    "silence_s",
-    [5, pytest.param(300, marks=pytest.mark.xfail(strict=True, reason="a job has no lease that expires"))],
-)
-def test_restored_job_does_not_start_while_a_silent_node_may_run_it(silence_s):
+def restore_beside_silent_node(cluster, backup, run_id):
+    """Restore `backup` while the node that has started the run since cannot be reached."""
+    [name] = cluster.get_run(run_id).nodes
+    cluster.agents[name].is_muted = cluster.agents[name].is_unreachable = True
+    cluster.store = backup
+    restore_ledger(cluster)
+
+
+@pytest.mark.parametrize("silence_s", [5, 300])
+def test_queued_job_of_a_backup_runs_again_only_if_it_is_resubmitted(silence_s):
     cluster = Cluster(2, urgent_headroom_nodes=0)
     blocking_id, job_id = cluster.submit_job(2, 600), cluster.submit_job(1, 600)
     backup = dict(cluster.store)
     cluster.finish_run(blocking_id)
     cluster.advance_time(2)
-    [name] = cluster.get_run(job_id).nodes
-    cluster.agents[name].is_muted = cluster.agents[name].is_unreachable = True
-    cluster.store = backup
-    restore_ledger(cluster)
+    restore_beside_silent_node(cluster, backup, job_id)
     cluster.advance_time(silence_s)
-    assert cluster.get_run(job_id).nodes == []
-    cluster.agents[name].is_muted = cluster.agents[name].is_unreachable = False
-    cluster.connect_agent(name)
-    cluster.advance_time(5)
-    assert cluster.get_run(job_id).state == "running"
+    job = cluster.get_run(job_id)
+    assert (job.state, job.nodes) == ("failed", []) and "may have run" in job.reason
+    new_id = cluster.submit_job(1, 600)
+    cluster.elect_leader()
+    cluster.advance_time(10)
+    assert (cluster.get_run(new_id).state, cluster.get_run(job_id).state) == ("running", "failed")
 
 
-def restore_pending_request(deadline_s):
-    """Return the cluster, the request's id and the silent node that runs it, 10 s after a restore at 7 s."""
-    cluster = Cluster(2, urgent_headroom_nodes=0)
-    request_id = cluster.request_urgent(1, start_after_s=5, deadline_s=deadline_s)
+@pytest.mark.parametrize("request_count", [1, 2])
+@pytest.mark.parametrize("deadline_s", [6, 20, 300])
+def test_pending_request_of_a_backup_is_unavailable_and_delays_no_new_one(deadline_s, request_count):
+    cluster = Cluster(3, urgent_headroom_nodes=0)
+    ids = [cluster.request_urgent(1, start_after_s=3, deadline_s=deadline_s) for _ in range(request_count)]
     backup = dict(cluster.store)
     cluster.advance_time(7)
-    [name] = cluster.get_run(request_id).nodes
-    cluster.agents[name].is_muted = cluster.agents[name].is_unreachable = True
+    restore_beside_silent_node(cluster, backup, ids[0])
+    new_id = cluster.request_urgent(2)
+    cluster.advance_time(1)
+    assert cluster.get_run(new_id).state == "running"
+    for request_id in ids:
+        run = cluster.scheduler.ledger.runs[f"urgent:{request_id}"]
+        assert (get_urgent_status(run, is_due=False)[0], run.record.nodes) == ("unavailable", [])
+
+
+def test_running_job_of_a_backup_is_not_restarted():
+    """It may have ended, or restarted on another node, since the backup."""
+    cluster = Cluster(2, urgent_headroom_nodes=0)
+    job_id = cluster.submit_job(1, 600, restarts=1)
+    cluster.advance_time(2)
+    backup = dict(cluster.store)
+    cluster.finish_run(job_id)
     cluster.store = backup
     restore_ledger(cluster)
-    return cluster, request_id, name
-
-
-def test_restored_request_does_not_start_while_a_silent_node_may_run_it():
-    cluster, request_id, name = restore_pending_request(deadline_s=300)
-    cluster.advance_time(5)
-    assert cluster.list_nodes_of(f"urgent:{request_id}") == [name]
-    cluster.agents[name].is_muted = cluster.agents[name].is_unreachable = False
-    cluster.connect_agent(name)
-    cluster.advance_time(5)
-    assert cluster.get_run(request_id).state == "running"
-
-
-@pytest.mark.parametrize(("deadline_s", "duration_s"), [(20, 1), (35, 15), (300, 30)])
-def test_dead_node_does_not_make_a_restored_request_miss_its_deadline(deadline_s, duration_s):
-    cluster, request_id, _ = restore_pending_request(deadline_s)
-    cluster.advance_time(duration_s)
-    assert cluster.get_run(request_id).state == "running"
-
-
-def test_new_request_after_a_restore_does_not_wait_for_a_silent_node():
-    cluster, old_id, _ = restore_pending_request(deadline_s=300)
-    request_id = cluster.request_urgent(1, priority=1)
-    cluster.advance_time(1)
-    assert (cluster.get_run(request_id).state, cluster.get_run(old_id).nodes) == ("running", [])
+    cluster.advance_time(60)
+    job = cluster.get_run(job_id)
+    assert (job.state, job.restart_count) == ("failed", 0) and "may have run" in job.reason

@@ -90,12 +90,14 @@ class Scheduler:
         node_index = node_index or NodeIndex()
         self.ledger = ledger = Ledger(config, term, records, now_s, clock_id, node_index)
         ledger.leaderless_period_s = (min(previous_time_s, now_s), now_s)
-        nodes.record_restore(ledger)
+        is_restored = nodes.record_restore(ledger)
         self._planner, self._terms_queue = Planner(ledger), TermsQueue(ledger)
         self._rejection_times_s: dict[str, deque[float]] = defaultdict(deque)  # Of the events, by user.
         pilots.recover_pilots(ledger)
         check_invariants(ledger)
         runs.recover_runs(ledger)
+        if is_restored:
+            run_ends.end_restored_demands(ledger)
         handoff.recover_handoffs(ledger)
         recover_notices(ledger)
         reservations.recover_reservations(ledger)

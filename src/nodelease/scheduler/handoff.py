@@ -28,7 +28,6 @@ ANSWER_TIMEOUT_FRACTION = 2 / 3
 # A node whose latest round trip is older is probed again before the commit. The allowed age grows with
 # the handoff, as do its ordinary duration and the cost of the probes.
 MIN_PROOF_AGE_S, PROOF_AGE_PER_NODE_S, MAX_PROOF_AGE_S = 0.1, 0.001, 1.0
-RESTORED_JOB_INTERVAL_S = 1.0  # Between the checks of whether a run of a restored backup may start.
 PROBE_INTERVAL_FRACTION = 0.25  # Of a handoff's age or of its remaining time, whichever is less.
 
 
@@ -195,30 +194,8 @@ def finish_handoffs(ledger: Ledger, plan: Plan) -> None:
 
 
 def _commit_or_defer_handoff(ledger: Ledger, handoff: Handoff, demand: Demand) -> None:
-    """A request keeps the end of its deadline for the last probe, substitutes and a failover."""
-    limit_time_s = min(demand.last_kill_time_s, demand.cutoff_time_s - 2 * handoff.stall_timeout_s)
-    check_time_s = ledger.now_s + RESTORED_JOB_INTERVAL_S
-    if check_time_s < limit_time_s and _may_have_unrecorded_ranks(ledger, demand):
-        ledger.timers.set("restored_jobs", check_time_s, ledger.request_plan)
-    elif not _reprobe_nodes(ledger, handoff, demand):
+    if not _reprobe_nodes(ledger, handoff, demand):
         _commit_handoff(ledger, handoff, demand)
-
-
-def _may_have_unrecorded_ranks(ledger: Ledger, demand: Demand) -> bool:
-    """A run that waits in a restored backup may have started since, on any node.
-
-    No report shows a batch script, so waiting would not help its request.
-    """
-    run, base, timeouts = ledger.open_runs.get(demand.id), ledger.generation_base, ledger.timeouts
-    if run is None or run.transfer or run.record.generation_base >= base:
-        return False
-    demands = ledger.demands
-    if run.record.urgent and (demands["reservation"] or len(demands["urgent"]) > 1 or ledger.config.pool):
-        return False  # Its plan assumes an immediate start, and a later end may fit no more.
-    if ledger.now_s >= ledger.greeted_time_s + timeouts.node_lease_s + timeouts.lease_margin_s:
-        return False  # A dead node must not stop the queue.
-    reports = (node.report for node in ledger.nodes.values())
-    return not all(r and (r.state == "clean" or (r.state == "owned" and r.epoch >= base)) for r in reports)
 
 
 def commit_urgent_handoffs(ledger: Ledger) -> None:

@@ -303,15 +303,19 @@ def end_ownership(ledger: Ledger, node: Node, reason: str, heard_time_s: float |
         ledger.save(owner.record)
 
 
-def record_restore(ledger: Ledger) -> None:
-    """In the first term after a restore, enclose the period that the backup lacks in two events."""
+def record_restore(ledger: Ledger) -> bool:
+    """In the first term after a restore, enclose the period that the backup lacks in two events.
+
+    Return whether this is that term.
+    """
     counters = ledger.counters
-    if counters.sequence < ledger.generation_base == counters.epoch:
+    if is_first_term := counters.sequence < ledger.generation_base == counters.epoch:
         counters.sequence = ledger.generation_base  # Readers may have seen those that followed the backup.
         nodes = [node for node in ledger.nodes.values() if node.owner is not None]
         ledger.record_event("backup_ended", None, nodes, detail="the store was restored to this time")
         ledger.events[-1].time_s = ledger.leaderless_period_s[0]
         ledger.record_event("restored", None, detail="the events since the backup are lost")
+    return is_first_term
 
 
 def end_restored_grants(ledger: Ledger) -> None:

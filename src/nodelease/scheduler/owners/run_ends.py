@@ -15,6 +15,7 @@ INTERRUPTION_REASON = (
     "the warning of its walltime reached other processes than the main one, so exit code 0 is no proof of "
     "complete results"
 )
+RESTORE_REASON = "the store was restored, and it may have run since the backup; submit it again if needed"
 
 
 def stop_ranks(ledger: Ledger, run: Run, notice_s: float) -> list[Node]:
@@ -59,6 +60,16 @@ def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> No
         finish_run(ledger, run)
 
 
+def end_restored_demands(ledger: Ledger) -> None:
+    """End the runs that wait in a restored backup. Only their users can know whether they have run since.
+
+    A batch script that has its nodes is left to the batch system, which starts it at most once.
+    """
+    for run in list(ledger.open_runs.values()):
+        if run.record.state != "running" and not (run.transfer and run.transfer.nodes):
+            end_run(ledger, run, "failed", RESTORE_REASON)
+
+
 def finish_run(ledger: Ledger, run: Run) -> None:
     """Conclude `run`, none of whose ranks is open any more."""
     for timer_kind in ("supervision", "walltime"):
@@ -66,6 +77,8 @@ def finish_run(ledger: Ledger, run: Run) -> None:
     if run.owner not in ledger.open_runs:
         ledger.mark_run(run)
         archive_run(ledger, run)
+    elif run.record.needs_restart and run.record.epoch < ledger.generation_base:
+        end_run(ledger, run, "failed", RESTORE_REASON)
     elif run.record.needs_restart:
         _restart_run(ledger, run)
     elif reason := _describe_failures(run.record):
