@@ -123,6 +123,7 @@ def test_rolling_upgrade_loses_no_task(tmp_path, old_build):
         run_build(old_python_path, "local", "up", *options)
         with Client(cluster.client_config_path, timeout_s=TIMEOUT_S) as client:
             with run_load_of_build(old_python_path, cluster.client_config_path, tmp_path / "evidence"):
+                run_build(sys.executable, "site", "mark-directories", "--config", cluster.site_config_path)
                 restart_cluster(cluster, client, is_upgrade=True)
                 for process in cluster.list_processes():
                     assert old_build not in Path(f"/proc/{process.pid}/cmdline").read_text()
