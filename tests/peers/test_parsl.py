@@ -1,5 +1,5 @@
+import contextlib
 import os
-import shutil
 import signal
 import socket
 import subprocess
@@ -12,8 +12,11 @@ import pytest
 from parsl.executors.errors import BadStateException, InvalidResourceSpecification
 from parsl.executors.high_throughput.errors import ManagerLost
 
+from nodelease import InvalidInputError
 from nodelease.integrations.parsl import NodeleaseExecutor, NodeleaseProvider
+from nodelease.integrations.parsl_accelerators import create_script
 from nodelease.verify.waiting import wait_until
+from tests.gpu_pilot import open_gpu_pilot
 
 SUITE_DIRECTORIES = ("test_python_apps", "test_bash_apps", "test_error_handling", "test_docs")
 DESELECTED_MARKERS = {
@@ -193,57 +196,107 @@ def test_stdout_of_mode_w_has_no_rows_of_a_killed_attempt(client):
 
 
 WAITING_WORKFLOW = """
-import parsl, signal
+import parsl, signal, sys
 from nodelease.integrations.parsl import NodeleaseExecutor
 
 signal.signal(signal.SIGINT, signal.default_int_handler)
-parsl.load(parsl.Config(executors=[NodeleaseExecutor("peers")]))
+parsl.load(parsl.Config(executors=[NodeleaseExecutor("peers", lease_s=sys.argv[1])]))
 wait = parsl.bash_app(lambda: "sleep 1000")
 [wait() for _ in range(20)][0].result()
 """
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
-def test_end_of_the_workflow_cancels_only_its_apps(client, signal_number):
+@contextlib.contextmanager
+def run_waiting_workflow(client, lease_s):
+    task_count = len(client.list_tasks("peers")) + 20
+    with subprocess.Popen([sys.executable, "-c", WAITING_WORKFLOW, lease_s]) as workflow:
+        try:
+            wait_until(lambda: len(client.list_tasks("peers")) == task_count, 120, "the submission")
+            yield workflow
+        finally:
+            workflow.kill()
+
+
+@pytest.mark.parametrize(("signal_number", "lease_s"), [(signal.SIGINT, "1h"), (signal.SIGKILL, "5s")])
+def test_end_of_the_workflow_cancels_only_its_apps(client, signal_number, lease_s):
     client.submit_tasks("peers", [["sleep", "1000"]])
-    with subprocess.Popen([sys.executable, "-c", WAITING_WORKFLOW], start_new_session=True) as workflow:
-        wait_until(lambda: len(client.list_tasks("peers")) == 21, 120, "the submission")
-        os.killpg(workflow.pid, signal_number)
-    wait_until(lambda: len(client.list_tasks("peers", state="cancelled")) == 20, 60, "the cancellation")
+    with run_waiting_workflow(client, lease_s) as workflow:
+        for process in psutil.Process(workflow.pid).children():
+            process.kill()
+        workflow.send_signal(signal_number)
+        wait_until(lambda: len(client.list_tasks("peers", state="cancelled")) == 20, 60, "the cancellation")
     assert client.get_task("peers", 1).state != "cancelled"
 
 
-@pytest.mark.parametrize(
-    "is_same_host",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lock may be per host"),
-        ),
-    ],
-)
-def test_apps_are_cancelled_if_the_watchdog_is_killed_too(client, monkeypatch, is_same_host):
-    with subprocess.Popen([sys.executable, "-c", WAITING_WORKFLOW]) as workflow:
-        wait_until(lambda: len(client.list_tasks("peers")) == 20, 120, "the submission")
-        for process in [*psutil.Process(workflow.pid).children(), workflow]:
+def test_next_run_starts_after_the_apps_of_a_killed_one_have_ended(client, monkeypatch):
+    with run_waiting_workflow(client, "5s") as workflow:
+        for process in psutil.Process(workflow.pid).children():
             process.kill()
-    if not is_same_host:
-        monkeypatch.setattr(socket, "gethostname", lambda: "other")
+    monkeypatch.setattr(socket, "gethostname", lambda: "other")
     with parsl.load(create_executor_config()):
         assert len(client.list_tasks("peers", state="cancelled")) == 20
-    assert not list(Path("runinfo").glob(".nodelease*"))
 
 
-def test_apps_of_a_live_workflow_are_not_cancelled(client, tmp_path, monkeypatch):
-    with subprocess.Popen([sys.executable, "-c", WAITING_WORKFLOW]) as workflow:
-        try:
-            wait_until(lambda: len(client.list_tasks("peers")) == 20, 120, "the submission")
-            shutil.copytree("runinfo", "copy/runinfo")
-            for directory in (tmp_path, tmp_path / "copy"):
-                monkeypatch.chdir(directory)
-                with parsl.load(create_executor_config()):
-                    assert not client.list_tasks("peers", state="cancelled")
-        finally:
-            workflow.kill()
-    wait_until(lambda: len(client.list_tasks("peers", state="cancelled")) == 20, 60, "the cancellation")
+def test_live_workflow_keeps_its_apps_and_admits_another(client):
+    with run_waiting_workflow(client, "1h"), parsl.load(create_executor_config()):
+        assert not client.list_tasks("peers", state="cancelled")
+
+
+@pytest.mark.parametrize(
+    ("names", "devices", "expected"),
+    [
+        (["0", "1", "2"], "5,3", ["5", "3"]),
+        (["0", "0", "1"], "2,3", ["2", "3"]),
+        (["0,1", "2,3"], "4,5,6", ["4,5"]),
+        (["0.0", "0.1"], "2", ["2.0", "2.1"]),
+        (["GPU-b", "GPU-c", "0"], "GPU-a,GPU-b", ["GPU-b", "GPU-a"]),
+        (["4", "4"], None, ["4", "4"]),
+    ],
+)
+def test_accelerators_are_indexes_of_the_gpus_of_the_manager(names, devices, expected):
+    environment = {"CUDA_VISIBLE_DEVICES": devices} if devices else {}
+    assert create_script(names, environment).partition(";")[0].split()[2:] == expected
+
+
+def test_worker_on_amd_uses_the_only_device_that_rocr_shows_it():
+    script = create_script(["0", "1"], {"ROCR_VISIBLE_DEVICES": "2,3"})
+    assert script == "set -- 2 3; export HIP_VISIBLE_DEVICES=0"
+
+
+def test_manager_without_gpus_does_not_fall_back_to_the_cpu():
+    with pytest.raises(InvalidInputError, match="pass gpus"):
+        create_script(["0"], {"CUDA_VISIBLE_DEVICES": ""})
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [({}, {"2", "3"}), ({"slots": 2, "gpus": 1}, {"2"}), ({"slots": 2, "gpus": 2, "memory_mb": 1024}, {"2"})],
+)
+def test_workers_get_only_the_resources_of_their_manager(
+    start_cluster, tmp_path, monkeypatch, options, expected
+):
+    @parsl.python_app
+    def get_devices(app_count):
+        import os
+        import pathlib
+        import time
+
+        pathlib.Path(f"started-{os.getpid()}").touch()
+        while len(list(pathlib.Path().glob("started-*"))) < app_count:
+            time.sleep(0.05)
+        return os.environ["CUDA_VISIBLE_DEVICES"]
+
+    monkeypatch.chdir(tmp_path)
+    with open_gpu_pilot(start_cluster, "peers", slots=2) as config_path:
+        provider = NodeleaseProvider("peers", config_path, max_blocks=1, **options)
+        executor = parsl.HighThroughputExecutor(
+            provider=provider,
+            address="127.0.0.1",
+            available_accelerators=2,
+            mem_per_worker=1 if "memory_mb" in options else None,
+        )
+        with parsl.load(parsl.Config(executors=[executor])):
+            futures = [get_devices(len(expected)) for _ in expected]
+            assert {future.result(120) for future in futures} == expected
+            assert [manager["worker_count"] for manager in executor.connected_managers()] == [len(expected)]

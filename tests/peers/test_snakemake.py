@@ -10,6 +10,7 @@ import snakemake.common.tests
 
 from nodelease.client.client import QueueClient
 from nodelease.integrations.snakemake_markers import TaskMarkers
+from nodelease.protocol.commands import MAX_STRING_BYTES
 from nodelease.verify.waiting import wait_until
 from snakemake_executor_plugin_nodelease import ExecutorSettings
 
@@ -373,3 +374,23 @@ rule add_row:
     for _ in range(2):
         subprocess.run([*COMMAND, "--rerun-incomplete"], check=True)
         assert (tmp_path / "rows").read_text() == "old\nnew\n"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("flag", ["str", "update"])
+def test_group_whose_command_exceeds_the_size_of_one_argument(client, tmp_path, flag):
+    """Long names need fewer jobs. The list of `update()` outputs exceeds that size too."""
+    (tmp_path / "Snakefile").write_text(
+        f"""
+rule all:
+    input: ["out/" + "/".join(["a" * 200] * 12) + "/%d" % index for index in range(60)]
+
+rule mark_sample:
+    output: {flag}("out/{{sample}}")
+    group: "samples"
+    shell: "touch {{output}}"
+"""
+    )
+    subprocess.run([*COMMAND, "--group-components", "samples=60", "--cores", "1", "--quiet"], check=True)
+    assert sum(path.is_file() for path in tmp_path.glob("out/**/*")) == 60
+    assert len(" ".join(client.get_task("peers", 1).spec.command).encode()) > MAX_STRING_BYTES

@@ -58,6 +58,7 @@ class OpenContainment(Message):
 class ResourceLimits(Part, frozen=True):
     slots: int
     memory_mb: int  # 0: only the node's limit applies.
+    gpu_indices: tuple[int, ...] = ()
 
 
 class StartProcess(Message):

@@ -219,7 +219,7 @@ class Ownership:
         if launch.result_target is not None:
             command.environment["NODELEASE_RESULT_DIRECTORY"] = get_attempt_directory(command)
             command = replace(command, argv=command.argv[WRAPPER_ARGUMENT_COUNT:])
-        limits = ResourceLimits(launch.slots, launch.memory_mb)
+        limits = ResourceLimits(launch.slots, launch.memory_mb, attempt.gpu_indices)
         return StartProcess(
             launch.attempt_id,
             command,

@@ -90,6 +90,8 @@ class Client:
     submit_tasks = _create_method(Methods.submit_tasks)
     publish_results = _create_method(Methods.publish_results)
     find_task_keys = _create_method(Methods.find_task_keys)
+    renew_submission_lease = _create_method(Methods.renew_submission_lease)
+    list_submission_leases = _create_method(Methods.list_submission_leases)
     resubmit_failed_tasks = _create_method(Methods.resubmit_failed_tasks)
     iterate_tasks = _create_iterator(Methods.iterate_tasks)
     list_tasks = _create_method(Methods.list_tasks)

@@ -34,6 +34,7 @@ from nodelease.protocol.tasks import (
     MAX_SUBMISSION_BYTES,
     MAX_SUBMISSION_ENTRIES,
     KeySelection,
+    LeaseRenewal,
     Receipt,
     Resubmission,
     ResultPage,
@@ -144,6 +145,15 @@ class TaskMethods(PilotMethods):
         """Return the first and last id that each of `keys` names in `after`. Unknown keys are omitted."""
         body = create_spec(KeySelection, keys=list(keys))
         return await self._session.request("POST", "/keys", dict[str, tuple[int, int]], body, pilot=pilot)
+
+    async def renew_submission_lease(self, pilot: str, id: str) -> None:
+        """Keep the pilot from cancelling the submissions of a lease. `LeaseRenewal` describes `id`."""
+        body = create_spec(LeaseRenewal, id=id)
+        await self._session.request("POST", "/leases/renew", LeaseRenewal, body, pilot=pilot)
+
+    async def list_submission_leases(self, pilot: str) -> dict[str, float | None]:
+        """Return the seconds since the last renewal, if known, of each lease that has unfinished tasks."""
+        return await self._session.request("GET", "/leases", dict[str, float | None], pilot=pilot)
 
     async def iterate_tasks(
         self,

@@ -1,16 +1,14 @@
 """A Parsl executor on a pilot's task queue, and a provider for Parsl's own executor."""
 
-import contextlib
 import math
 import os
-import subprocess
+import shlex
 import sys
 import time
 import traceback
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 import parsl
@@ -22,14 +20,14 @@ from parsl.executors.high_throughput.errors import ManagerLost, WorkerLost
 from parsl.jobs.states import JobState, JobStatus
 from parsl.providers.base import ExecutionProvider
 
-from nodelease import Allocation, Client, Executor, NodeleaseError, NotFoundError, UnavailableError, Work
-from nodelease.client.client import QueueClient
-from nodelease.client.config import load_client_config
-from nodelease.client.specs import PathLike, resolve_directory
+from nodelease import Allocation, Client, NodeleaseError, NotFoundError, UnavailableError, Work
+from nodelease.client.allocation import DEFAULT_LEASE_S
+from nodelease.client.specs import DurationLike, PathLike, resolve_directory
 from nodelease.functions.executor import TASK_OPTIONS, get_function_name
-from nodelease.functions.module_path import add_module_path, create_link_script, list_program_directories
+from nodelease.functions.leased_executor import LeasedExecutor
+from nodelease.functions.module_path import create_link_script, list_program_directories
 from nodelease.functions.payloads import FailureValue
-from nodelease.integrations.parsl_keys import SubmissionKeys
+from nodelease.integrations import parsl_accelerators
 from nodelease.protocol.shell import create_shell_command
 
 MAX_START_FAILURES = 3  # The block then fails, unless a manager has connected or may still be starting.
@@ -53,67 +51,36 @@ def _run_app(function: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[s
     return result
 
 
-class _WatchedExecutor(Executor):
-    """Its calls are cancelled when this process ends, like those of Parsl's own executors."""
-
-    def __init__(
-        self, pilot: str, config_path: PathLike | None, state_directory: Path, /, **options: Any
-    ) -> None:
-        self._keys = SubmissionKeys(state_directory, pilot, str(load_client_config(config_path).endpoints))
-        with QueueClient(config_path) as client:
-            self._keys.cancel_abandoned_submissions(client)
-        super().__init__(pilot, config_path, **options)
-        self._keys.create_file()
-        os.register_at_fork(after_in_child=self._keys.close_file)
-        arguments = [pilot, *filter(None, [config_path])]
-        read_descriptor, write_descriptor = os.pipe()
-        self._key_pipe = os.fdopen(write_descriptor, "wb", buffering=0)
-        with os.fdopen(read_descriptor, "rb") as reader:
-            self._watchdog = subprocess.Popen(
-                [sys.executable, "-P", "-m", "nodelease.integrations.parsl_watchdog", *map(str, arguments)],
-                stdin=reader,
-                stdout=subprocess.DEVNULL,
-                stderr=subprocess.DEVNULL,
-                env=os.environ | add_module_path(None),
-                start_new_session=True,  # The signals of the terminal must not reach it.
-            )
-        os.register_at_fork(after_in_child=self._key_pipe.close)
-
-    def close(self) -> None:
-        self.shutdown(cancel_futures=True)
-        self._watchdog.kill()
-        self._watchdog.wait()
-        self._key_pipe.close()
-        self._keys.delete_file()
-
-    def _create_submission_key(self) -> str:
-        key = self._keys.create_key()
-        with contextlib.suppress(BrokenPipeError):  # The workflow continues if its watchdog was killed.
-            self._key_pipe.write(f"{key}\n".encode())
-        return key
-
-
 class NodeleaseExecutor(ParslExecutor):
-    """Runs apps on `pilot`. `options` are the keyword arguments of `nodelease.Executor`."""
+    """Runs apps on `pilot`. `options` are the keyword arguments of `nodelease.Executor`.
+
+    The pilot cancels the apps if this process is silent for `lease_s` (at least 5).
+    """
 
     def __init__(
-        self, pilot: str, config_path: PathLike | None = None, *, label: str = "nodelease", **options: Any
+        self,
+        pilot: str,
+        config_path: PathLike | None = None,
+        *,
+        label: str = "nodelease",
+        lease_s: DurationLike = DEFAULT_LEASE_S,
+        **options: Any,
     ) -> None:
         super().__init__()
         self.label = label
         self.pilot = pilot
         self._config_path = config_path
+        self._lease_s = lease_s
         self._options = options
         self.working_dir: str | None = None  # For Parsl's file staging.
-        self._executor: _WatchedExecutor | None = None
+        self._executor: LeasedExecutor | None = None
 
     def start(self) -> None:
         # Parsl submits an app some time after its call, so the directory at `submit` would be arbitrary.
         working_directory = resolve_directory(self._options.get("working_directory"))
         self.working_dir = working_directory if self._options.get("working_directory") else None
         options = self._options | {"working_directory": working_directory}
-        state_directory = Path(self.run_dir).parent  # `Config.run_dir`, which all runs share.
-        self._executor = _WatchedExecutor(self.pilot, self._config_path, state_directory, **options)
+        self._executor = LeasedExecutor(self.pilot, self._config_path, self._lease_s, **options)
 
     def submit(
         self, func: Callable[..., Any], resource_specification: dict[str, Any], /, *args: Any, **kwargs: Any
@@ -140,14 +107,15 @@ class NodeleaseExecutor(ParslExecutor):
 class NodeleaseProvider(ExecutionProvider):
     """Runs the managers of a `HighThroughputExecutor` as the workers of an `Allocation` on `pilot`.
 
-    Parsl sees the whole allocation as one block. The `*_blocks` parameters count managers, each with `slots`
-    of a node. Without `slots` a manager has a whole node, and without `max_blocks` every node may get one.
+    Parsl sees the whole allocation as one block. The `*_blocks` parameters count managers, each with `slots`,
+    `memory_mb` and `gpus` of a node. Without `slots` a manager has a whole node, and without `max_blocks`
+    every node may get one.
     """
 
     label = "nodelease"
     status_polling_interval = 1
     nodes_per_block = 1
-    mem_per_node = None
+    mem_per_node: float | None = None
     cores_per_node: int | None = None
 
     def __init__(
@@ -156,6 +124,8 @@ class NodeleaseProvider(ExecutionProvider):
         config_path: PathLike | None = None,
         *,
         slots: int | None = None,
+        memory_mb: int = 0,
+        gpus: int = 0,
         max_blocks: int | None = None,
         init_blocks: int | None = None,
         min_blocks: int = 0,
@@ -164,7 +134,8 @@ class NodeleaseProvider(ExecutionProvider):
     ) -> None:
         super().__init__()
         self.pilot = pilot
-        self.cores_per_node = slots
+        self.cores_per_node, self.mem_per_node = slots, memory_mb / 1024 or None
+        self._memory_mb, self._gpus = memory_mb, gpus
         self.max_blocks, self.min_blocks = 1, min(1, min_blocks)
         self.init_blocks = int(init_blocks != 0)
         self.parallelism = parallelism
@@ -188,16 +159,14 @@ class NodeleaseProvider(ExecutionProvider):
         if self._executor is None:
             self._attach_to_kernel()
         self._cursor, self._failed_nodes = self._client.read_task_results(self.pilot).next_cursor, set()
-        # Without PARSL_CORES a manager starts a worker for each core of the machine, whatever its slots.
-        script = (
-            f"export PARSL_CORES=$NODELEASE_SLOTS; {command.rstrip()} --uid={self.pilot}.$NODELEASE_TASK_ID"
-        )
         self._allocations[job_name] = Allocation(
             self.pilot,
-            create_shell_command(self._link_script + script),
+            create_shell_command(self._create_script(command)),
             self._config_path,
             environment=self._environment,
             slots=self.cores_per_node,
+            memory_mb=self._memory_mb,
+            gpus=self._gpus,
             worker_count=self._initial_manager_count,
             on_poll=self._synchronize_managers,
         )
@@ -211,6 +180,20 @@ class NodeleaseProvider(ExecutionProvider):
             if (allocation := self._allocations.pop(job_id, None)) is not None:
                 allocation.close()
         return [True] * len(job_ids)
+
+    def _create_script(self, command: str) -> str:
+        """Keep the manager from using the cores, the memory and the GPUs of the whole machine."""
+        script = f"{self._link_script}export PARSL_CORES=$NODELEASE_SLOTS; "
+        options = f"--uid={self.pilot}.$NODELEASE_TASK_ID"
+        if self.mem_per_node:
+            script += f"export PARSL_MEMORY_GB={self.mem_per_node}; "
+        if names := self._executor.available_accelerators:
+            selection = shlex.join(
+                [sys.executable, "-P", "-m", parsl_accelerators.__name__, *map(str, names)]
+            )
+            script += f'selection=$({selection}) || exit; eval "$selection"; '
+            options += ' --available-accelerators "$@"'
+        return f"{script}{command.rstrip()} {options}"
 
     def _attach_to_kernel(self) -> None:
         """Find the executor, which Parsl does not pass to a provider, and exempt reclaims from retries."""

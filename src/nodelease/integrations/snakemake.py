@@ -86,7 +86,7 @@ def _refuse_repeated_update(job: Any, script: str, python_executable: str) -> st
     """Make `script` exit if an earlier attempt or run may have changed an output."""
     if not (outputs := _list_updated_outputs(job)):
         return script
-    arguments = ("-m", UpdatedOutput.__module__, msgspec.json.encode(outputs).decode())
+    arguments = ("-m", UpdatedOutput.__module__, *(msgspec.json.encode([each]).decode() for each in outputs))
     index = script.index(f"{python_executable} -m snakemake --snakefile")  # After `--precommand`.
     script = f"{script[:index]}{shlex.join((python_executable, *arguments))} && {script[index:]}"
     return _use_job_module(script, python_executable)

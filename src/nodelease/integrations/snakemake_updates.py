@@ -143,7 +143,8 @@ def describe_interrupted_update(outputs: Sequence[UpdatedOutput]) -> str:
 
 
 def main() -> None:
-    outputs = msgspec.json.decode(sys.argv[1], type=list[UpdatedOutput])
+    """Each argument is a JSON list of outputs, because Linux limits the size of one argument."""
+    outputs = [each for text in sys.argv[1:] for each in msgspec.json.decode(text, type=list[UpdatedOutput])]
     if any(output.may_have_changed() for output in outputs):
         print(describe_interrupted_update(outputs), file=sys.stderr)
         sys.exit(REFUSED_UPDATE_EXIT_CODE)

@@ -5,6 +5,7 @@ from nodelease.config import Policy, Timeouts
 from nodelease.pilot.dispatch.dispatcher import Connect, Dispatcher, Send
 from nodelease.pilot.queue.records import Record, Restored, Skipped
 from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.pilot.submission_leases import SubmissionLeases
 from nodelease.pilot.workers.advice import AdvisedWorkload
 from nodelease.pilot.workers.pool import WorkerPool
 from nodelease.protocol.allocation import Allocation, PilotToScheduler
@@ -30,6 +31,7 @@ class PilotCore:
         self.negotiator = Negotiator(timeouts, policy)
         self.dispatcher: Dispatcher | None = None  # None until the queue is recovered.
         self.workload: AdvisedWorkload | None = None
+        self.submission_leases: SubmissionLeases  # Set with `dispatcher`.
         self._incarnation = incarnation
         self._timeouts = timeouts
         self._policy = policy
@@ -57,7 +59,7 @@ class PilotCore:
             now_s,
             self._holder_time_limit_s,
         )
-        self.dispatcher = dispatcher
+        self.dispatcher, self.submission_leases = dispatcher, SubmissionLeases(dispatcher, now_s)
         pool = WorkerPool(dispatcher, self.negotiator, pool_spec, now_s)
         workload = AdvisedWorkload(dispatcher, self.negotiator, pool, self._timeouts, lambda: self._now_s)
         self.workload = self.negotiator.workload = workload
@@ -74,6 +76,7 @@ class PilotCore:
             if now_s >= self._next_session_tick_s:
                 self._next_session_tick_s = now_s + SESSION_TICK_INTERVAL_S
                 dispatcher.handle_tick(now_s, negotiator.lease_renewed_at_s, negotiator.clock_offset_s)
+                self.submission_leases.handle_tick(now_s)
             if dispatcher.queue.jobs:
                 dispatcher.queue.run_jobs()
             if self.workload is not None:

@@ -84,6 +84,8 @@ class PilotService(PilotDriver):
                     idle_s = 0.0 if self._call_count else read_clock_s() - self._called_at_s
                     self.core.negotiator.is_idle = idle_s > CLIENT_IDLE_S
                     if self.core.dispatcher is not None:
+                        # Only a running process lets a lease expire.
+                        self.core.negotiator.is_idle &= not self.core.dispatcher.queue.leased_ranges
                         self.core.dispatcher.has_queued_handshakes = self._agents.handshakes.is_backlogged
                     self._advance()
                     await asyncio.sleep(TICK_INTERVAL_S)

@@ -12,11 +12,14 @@ from nodelease.pilot import views
 from nodelease.pilot.queue.validation import EncodedSubmission
 from nodelease.pilot.service import PilotService
 from nodelease.pilot.task_service import TaskService
+from nodelease.pilot.workers.service import REPORT_COMMIT_TIMEOUT_S
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import ConflictError, ForbiddenError, NotFoundError, UnavailableError
 from nodelease.protocol.identifiers import QUEUE_ID_HEADER
 from nodelease.protocol.tasks import (
     MAX_SUBMISSION_BYTES,
     KeySelection,
+    LeaseRenewal,
     Receipt,
     Resubmission,
     ResultPage,
@@ -74,6 +77,8 @@ class TaskRoutes:
             self._create_route("POST", "/cancel", self._cancel_tasks),
             self._create_route("POST", "/purge", self._purge_tasks),
             self._create_route("POST", "/delete-stdout", self._delete_stdout_files),
+            self._create_route("GET", "/leases", self._list_leases),
+            self._create_route("POST", "/leases/renew", self._renew_lease),
             self._create_route("POST", "/workers", self._start_workers),
             self._create_route("GET", "/workers", self._get_workers),
             self._create_route("POST", "/workers/report", self._report_workers),
@@ -168,6 +173,16 @@ class TaskRoutes:
 
     async def _delete_stdout_files(self, _: web.Request, body: StdoutDeletion) -> TaskSummary:
         return await self._tasks.delete_stdout_files(body.task_ids)
+
+    async def _list_leases(self, _: web.Request) -> dict[str, float | None]:
+        """Return the seconds since the last renewal, if known, of each lease that has unfinished tasks."""
+        async with self._tasks.read_queue():
+            return self._service.core.submission_leases.get_renewal_ages(read_clock_s())
+
+    async def _renew_lease(self, _: web.Request, body: LeaseRenewal) -> LeaseRenewal:
+        self._service.core.submission_leases.renew_lease(body.id, read_clock_s())
+        await self._service.wait_for_commit(REPORT_COMMIT_TIMEOUT_S)  # No successor has the queue.
+        return body
 
     async def _start_workers(self, request: web.Request, body: WorkerPoolSpec) -> WorkerPoolReceipt:
         self._require_pilot_user(request)

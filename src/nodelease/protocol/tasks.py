@@ -1,5 +1,6 @@
 """Bodies of a pilot's task API. Every `*_time` is Unix time, and every `*_s` is a duration."""
 
+import re
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -14,6 +15,22 @@ MAX_SUBMISSION_BYTES = 256 * 2**20  # Of its JSON.
 
 TaskState = Literal["queued", "running", "succeeded", "failed", "cancelled"]
 Count = Annotated[int, Meta(ge=0, le=2**40)]
+
+
+# A submission whose key is "LEASE_ID/ANYTHING" belongs to that lease. See `LeaseRenewal`.
+_LEASED_KEY_PATTERN = re.compile(r"(nodelease-lease/[0-9a-f]{32}/[0-9]{1,12})/")
+
+
+def create_lease_id(token: str, duration_s: int) -> str:
+    return f"nodelease-lease/{token}/{duration_s}"
+
+
+def find_lease_id(submission_key: str) -> str | None:
+    return match[1] if (match := _LEASED_KEY_PATTERN.match(submission_key)) else None
+
+
+def get_lease_duration_s(lease_id: str) -> int:
+    return int(lease_id.rpartition("/")[2])
 
 
 class TaskSpec(Spec, frozen=True, kw_only=True):
@@ -82,6 +99,15 @@ class Resubmission(Spec, frozen=True, kw_only=True):
 
 class KeySelection(Spec, frozen=True, kw_only=True):
     keys: Annotated[list[str], Meta(max_length=100_000)]
+
+
+class LeaseRenewal(Spec, frozen=True, kw_only=True):
+    """The id is "nodelease-lease/TOKEN/SECONDS", where TOKEN has 32 lowercase hexadecimal digits.
+
+    The pilot cancels each submission whose key starts with the id and "/", after SECONDS without a renewal.
+    """
+
+    id: str
 
 
 class StdoutDeletion(Spec, frozen=True, kw_only=True):

@@ -95,7 +95,9 @@ class Starter:
             return
         on_fork, on_end = partial(supervisor.set_main_process, attempt), partial(self._end_start, attempt)
         attempt.spawn = Spawn(start, command, defaults, attempt.tag, descriptors, on_fork, on_end)
-        self._spawner.start_process(attempt.spawn)
+        supervisor.workers.release_resources(
+            start.limits, partial(self._spawner.start_process, attempt.spawn)
+        )
 
     def _end_start(self, attempt: Attempt, error: Exception | None) -> None:
         attempt.spawn = None  # It refers to `attempt`, and only the cyclic collector would free the two.

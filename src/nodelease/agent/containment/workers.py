@@ -4,10 +4,12 @@ import contextlib
 import os
 import signal
 import socket
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from nodelease.agent.containment.process_table import send_signal
 from nodelease.agent.effects import ResourceLimits
 from nodelease.protocol.message import Command
 
@@ -26,6 +28,9 @@ class Worker:
     def set_pid(self, pid: int) -> None:
         self.pid = pid
         self._close_child_socket()
+
+    def shares_gpu(self, limits: ResourceLimits) -> bool:
+        return self.limits is not None and not set(self.limits.gpu_indices).isdisjoint(limits.gpu_indices)
 
     def receive_exit_code(self) -> int | None:
         """Return the answer to the current request, or None if the worker has sent none."""
@@ -51,10 +56,15 @@ class Worker:
 
 
 class WorkerCache:
-    """A new worker replaces an idle one, so there are never more workers than slots."""
+    """The node counts an idle worker's resources as free, so a new process first takes them from it.
+
+    See journal/idle-workers.md.
+    """
 
     def __init__(self) -> None:
         self.idle_workers: dict[int, Worker] = {}  # By pid, least recently used first.
+        self._killed_workers: dict[int, Worker] = {}  # By pid, until they are reaped.
+        self._waiting_starts: list[tuple[set[int], Callable[[], None]]] = []  # With the awaited pids.
 
     def send_request(
         self, command: Command, limits: ResourceLimits | None, new_tag: int, writers: list[int]
@@ -74,9 +84,7 @@ class WorkerCache:
                 socket.send_fds(worker.socket, message, writers)
                 return worker
             except OSError:
-                worker.kill()
-        if self.idle_workers:
-            self.discard_worker(next(iter(self.idle_workers)))
+                self._kill_worker(worker)
         init_end, worker_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with contextlib.ExitStack() as on_failure:
             on_failure.enter_context(worker_end)
@@ -86,9 +94,44 @@ class WorkerCache:
             on_failure.pop_all()
         return Worker(new_tag, command, limits, worker_end, init_end)
 
+    def release_resources(self, limits: ResourceLimits | None, start_process: Callable[[], None]) -> None:
+        """Kill the idle workers on the GPUs of `limits`, and others until they had its slots and memory.
+
+        Only its exit frees a worker's GPUs and memory, so a process that needs them starts after that exit.
+        """
+        if limits is None or not (self.idle_workers or self._killed_workers):
+            start_process()
+            return
+        slots, memory_mb = limits.slots, limits.memory_mb
+        for worker in sorted(self.idle_workers.values(), key=lambda each: not each.shares_gpu(limits)):
+            if worker.shares_gpu(limits) or slots > 0 or memory_mb > 0:
+                self._kill_worker(worker)
+                if worker.limits is not None:
+                    slots, memory_mb = slots - worker.limits.slots, memory_mb - worker.limits.memory_mb
+        killed_workers = self._killed_workers.values()
+        if pids := {each.pid for each in killed_workers if limits.memory_mb or each.shares_gpu(limits)}:
+            self._waiting_starts.append((pids, start_process))
+        else:
+            start_process()
+
     def discard_worker(self, pid: int) -> None:
+        """Call it for each reaped child that is no attempt's main process."""
         if (worker := self.idle_workers.pop(pid, None)) is not None:
             worker.kill()
+        elif self._killed_workers.pop(pid, None) is not None:
+            starts, self._waiting_starts = self._waiting_starts, []
+            for pids, start_process in starts:
+                pids.discard(pid)
+                if pids:
+                    self._waiting_starts.append((pids, start_process))
+                else:
+                    start_process()
+
+    def _kill_worker(self, worker: Worker) -> None:
+        self.idle_workers.pop(worker.pid, None)
+        self._killed_workers[worker.pid] = worker
+        send_signal(worker.pid, signal.SIGKILL)  # A call may have changed its process group.
+        worker.kill()
 
     def _take_idle_worker(self, command: Command, limits: ResourceLimits | None) -> Worker | None:
         for worker in reversed(self.idle_workers.values()):

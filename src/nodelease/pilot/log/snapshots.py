@@ -4,6 +4,7 @@ A snapshot writes only the pages that are new since the previous one. Its own si
 tasks and by a few addresses for each 1,024 tasks.
 """
 
+from collections import deque
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
@@ -56,6 +57,7 @@ class _State(Struct):
     call_stop_ids: list[tuple[str, int]] = []  # Oldest first, as is the next.
     accepted_calls: list[AcceptedCall] = []
     used_directories: list[int] = []  # `UsedDirectories.hashes`.
+    leased_ranges: dict[str, list[tuple[int, int]]] = {}
     worker_slot_s: float = 0.0
     killed_worker_count: int = 0
 
@@ -126,6 +128,7 @@ class SnapshotWriter:
         state.may_have_unlogged_attempts = queue.may_have_unlogged_attempts
         state.call_stop_ids = list(queue.call_stop_ids.items())
         state.accepted_calls = list(queue.accepted_calls.by_call_id.values())
+        state.leased_ranges = {id: list(ranges) for id, ranges in queue.leased_ranges.items()}
         state.used_directories = list(queue.used_directories.hashes)
         state.worker_slot_s, state.killed_worker_count = queue.worker_slot_s, queue.killed_worker_count
         self._state = Raw(ENCODER.encode(state))
@@ -234,6 +237,7 @@ async def restore_queue(snapshot: Snapshot, source: PageSource) -> TaskQueue:
     queue.call_stop_ids = dict(state.call_stop_ids)
     for call in state.accepted_calls:
         queue.accepted_calls.add_call(call)
+    queue.leased_ranges = {id: deque(ranges) for id, ranges in state.leased_ranges.items()}
     queue.used_directories = UsedDirectories(state.used_directories)
     queue.durations.import_state(state.durations)
     for start_id, stop_id, durations in state.array_durations:

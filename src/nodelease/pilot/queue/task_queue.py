@@ -50,7 +50,7 @@ from nodelease.pilot.queue.used_directories import UsedDirectories
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.publication import StagedAttempt
-from nodelease.protocol.tasks import TaskState
+from nodelease.protocol.tasks import TaskState, find_lease_id
 from nodelease.result_directories import STAGING_VARIABLE
 
 JOB_SLICE_US = 3_000
@@ -111,6 +111,8 @@ class TaskQueue:
         self.next_id = 1
         self.accepted_calls = AcceptedCalls()
         self.call_stop_ids: dict[str, int] = {}  # Of the latest `CallLimited` records, by call id.
+        # By lease id: at least its unfinished tasks. `SubmissionLeases` removes the others.
+        self.leased_ranges: dict[str, deque[IdRange]] = {}
         self.node_losses = NodeLosses()
         self.used_directories = UsedDirectories()
         self.generation_base = self.restored_stop_id = 0  # Of the latest `Restored`, and `next_id` then.
@@ -346,6 +348,11 @@ class TaskQueue:
         if record.call_id:
             task_count = sum(len(block.ids) for block in blocks)
             self.accepted_calls.add_call(AcceptedCall(record.call_id, record.receipt, task_count))
+        if blocks and (lease_id := find_lease_id(record.receipt.key)):
+            id_ranges, first = self.leased_ranges.setdefault(lease_id, deque()), blocks[0].ids.start
+            if id_ranges and id_ranges[-1][1] == first - 1:
+                first = id_ranges.pop()[0]
+            id_ranges.append((first, self.next_id - 1))
         if blocks:
             self.ready.add_block(blocks[0])  # So the tasks of a small submission can be admitted at once.
             self.jobs.append(self._index_blocks(blocks[1:]))
