@@ -26,7 +26,7 @@ class SlowFileSystem:
 
     def replace_directory(self, path):
         """Make the directory `path` a link to this file system, which gets a copy of its content."""
-        for source in path.rglob("*"):  # Only the markers of the schedulers, which are empty files.
+        for source in path.rglob("*"):
             target = Path(self.mount_point, source.relative_to(path))
             target.mkdir() if source.is_dir() else target.write_bytes(source.read_bytes())
         path.rename(f"{path}.replaced")

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from nodelease import Client
+from nodelease.directory_markers import write_site_id
 from nodelease.local import configuration
 from tests.fault_harness.faults import FAULTS, save_old_disks
 from tests.fault_harness.promises import (
@@ -56,6 +57,7 @@ def configure_site(monkeypatch, mount_tmpfs, record):
     def extend_site(state):
         add_node_defaults(state)
         mount_tmpfs(state.path / "output", OUTPUT_DISK_MB)
+        write_site_id([state.output_directory, state.archive_directory])
         with state.site_config_path.open("a") as file:
             file.write(hook if record.has_hook else "")
 
