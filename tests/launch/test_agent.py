@@ -38,6 +38,33 @@ def test_ranks_share_the_gpus(expected_devices):
     asyncio.run(run_test())
 
 
+def test_step_server_that_is_slow_to_die_at_the_walltime_does_not_hide_the_exit():
+    prologue = """
+from nodelease.agent.containment import init_handle, process_table, supervisor
+# The step server outlives the close, and so does the containment.
+supervisor.Supervisor.kill_all_attempts = process_table.ProcessTable.kill_all_processes = lambda *_: None
+init_handle.Containment.kill = lambda self: None
+init_handle.Containment.set_kill_timer = lambda self, *_, original=init_handle.Containment.set_kill_timer: (
+    original(self, float("inf"), float("inf"))
+)
+"""
+
+    async def run_test():
+        async with open_site() as site:
+            (server_path := site.directory / "server").write_text("#!/bin/sh\nexec sleep 600\n")
+            server_path.chmod(0o755)
+            script = prologue + PATCH.format(repr(str(server_path))) + AGENT_SCRIPT
+            await site.start_daemon("-c", script, site.directory, site.agent_user)
+            log_path, end_by_s = str(site.directory / "output/0.log"), read_clock_s() + 4
+            rank = RankCommand(
+                Command(("sh", "-c", "exit 3")), end_by_s, log_path, node_list="node1", is_once=True
+            )
+            site.send_grant(1, queue_id="", rank_command=rank, end_by_s=end_by_s)
+            return await site.scheduler.receive(NodeReport, state="ended")
+
+    assert asyncio.run(run_test()).exit_code == 3
+
+
 CASES = {  # Test ID: (interpreter, expected_failure)
     "no_interpreter": ("'/missing'", "the step server on node1: exit code 127"),
     "old_scheduler": ("sys.executable", "cannot reach node2: it has no launch port"),

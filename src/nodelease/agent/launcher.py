@@ -20,7 +20,13 @@ from pathlib import Path
 import msgspec
 
 from nodelease import linux
-from nodelease.agent.containment.channel import AgentToInit, AttemptEnded, InitToAgent, RankStarted
+from nodelease.agent.containment.channel import (
+    AgentToInit,
+    AttemptEnded,
+    CheckExits,
+    InitToAgent,
+    RankStarted,
+)
 from nodelease.agent.effects import StartProcess
 from nodelease.agent.gpus import select_device_variables
 from nodelease.agent.output.staging import UnsavedFiles
@@ -175,6 +181,9 @@ class Launcher:
                 folded_messages += group.handle_rank_start(message)
             else:
                 folded_messages.append(message)
+                # The init has answered the close, and the step server may take long to die.
+                if isinstance(message, CheckExits) and self._get_grant() is None:
+                    folded_messages += self._conclude_group(group)
         self._apply_changes(group)
         return folded_messages
 
@@ -185,9 +194,12 @@ class Launcher:
         messages = self.fold_messages(
             [end for end in spooled_endings if group.is_running(end.outcome.attempt_id)]
         )
-        if (outcome := group.conclude_ranks()) is not None:
-            messages.append(self._create_ending(outcome))
-        return [message for message in messages if isinstance(message, AttemptEnded)]
+        return [message for message in messages if isinstance(message, AttemptEnded)] + self._conclude_group(
+            group
+        )
+
+    def _conclude_group(self, group: RankGroup) -> list[AttemptEnded]:
+        return [] if (outcome := group.conclude_ranks()) is None else [self._create_ending(outcome)]
 
     def _create_ending(self, outcome: Outcome) -> AttemptEnded:
         return AttemptEnded(outcome, self._unsaved_log if outcome.kind in ("exited", "reclaimed") else None)

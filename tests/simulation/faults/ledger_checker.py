@@ -5,7 +5,14 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
 
 from nodelease.protocol.allocation import Accept, OfferOutcome, PilotToScheduler, Release
-from nodelease.scheduler.records import LOADED_PREFIX, EventRecord, NodeRecord, OfferRecord, decode_records
+from nodelease.scheduler.records import (
+    LOADED_PREFIX,
+    EventRecord,
+    NodeRecord,
+    OfferRecord,
+    RunRecord,
+    decode_records,
+)
 from tests.simulation.faults.event_loop import EventLoop
 from tests.simulation.faults.evidence import Execution, ViolationError
 
@@ -30,7 +37,7 @@ class LedgerChecker:
         self.may_stop_command: Callable[[Execution], bool] = lambda _: False
         self.lost_nodes: dict[str, set[str]] = defaultdict(
             set
-        )  # By owner: those that its events name as lost.
+        )  # By owner: those that its records name as lost.
         self.values: dict[str, bytes] = {}  # What a load must yield, by the keys of the records.
         self._loop, self._counts, self._occupants = loop, counts, occupants
         self._nodes: dict[str, NodeRecord] = {}
@@ -54,6 +61,9 @@ class LedgerChecker:
                 self._record_confirmation(record)
             elif isinstance(record, EventRecord) and record.kind in ("lost", "restarted"):
                 self.lost_nodes[record.owner or ""].update(record.nodes)
+            elif isinstance(record, RunRecord):  # No event names a holder's node that has been removed.
+                states = zip(record.nodes, record.rank_states, strict=False)
+                self.lost_nodes[record.owner].update(node for node, state in states if state == "lost")
 
     def record_pilot_message(self, message: PilotToScheduler) -> None:
         if isinstance(message, Release):
