@@ -25,18 +25,60 @@ A process that is blocked in the kernel does not stop, so it gets the signal aft
 awaited longer. The pending SIGSTOP keeps it from
 reaching `exit` meanwhile. SIGKILL needs none of this, because its exit status is proof.
 
+## An exit after our signal is no success
+
+Up to 0.5.0 the selection of recipients had two jobs: to deliver a checkpoint, and to keep a warned run's exit code 0 true.
+It cannot do the second, because /proc does not show what a handler will do. It had grown to three lists of program names,
+spared writers and a deferred signal, and nine known issues remained. In two of them a run succeeded with 98 of 120 rows and
+with 2 of 100,002. Each of three corrections had broken another shape of pipeline.
+
+So the jobs are separate now. A run whose warning has reached any process but its main ones is `interrupted`, and the
+selection only decides whether a checkpoint is saved.
+
+| Rule for exit code 0 | Verdict |
+| --- | --- |
+| It counts, and the selection protects it | The state before. A bash with an `EXIT` trap, Go and Java all catch a signal only to die |
+| It counts if every recipient has exited with 0 | Prototyped: 16 of 21 reproductions passed, and none of the rest was a false success. It needs `PIDFD_GET_INFO` of Linux 6.15, so older kernels failed complete runs, `mpirun` among them. It also believes a writer that exits early with 0 |
+| **It counts only if the main process was the sole recipient** | Chosen. It is the same on every kernel. A complete run under a wrapper is `interrupted` too, which `exec` or `--signal-target main` avoids |
+
+Five selections were run against 22 scripts:
+
+| Recipients | What breaks it |
+| --- | --- |
+| All | Both forms of `tee`, and a process pool |
+| The main process | Every wrapper shell |
+| The topmost handler | A wrapper with an `EXIT` trap |
+| Handlers | `gzip -dc rows.gz \| program && touch done` marks partial work as done |
+| Handlers and their ancestors | `trap save TERM; simulate` runs no trap. A spared reader finishes when TERM kills its `gzip` |
+| **All but FUSE servers and a handler's helpers** | Chosen as `auto`. A helper has no handler and reads a handler's pipe. It misses a sibling on a named pipe, and `trap ...; program & wait` whose child must survive |
+
+Three details of a helper were needed:
+
+- **`gzip` is no handler.** Otherwise the reader of `gzip -dc | sh -c 'program && touch done'` is spared and finishes on a
+  truncated input. A list of names did that before. `gzip`, `sort` and `xz` catch every fatal signal, so SIGXCPU in the mask
+  identifies them. That alone also matches a bash with an `EXIT` trap, whose `tee` would then die, so a process that catches
+  SIGCHLD remains a handler. Holding the pipe open until the writer's status is known was rejected: it is a deferred signal
+  again, and `program | gzip` needs the end of its input.
+- **Only a handler's descendant may read on any descriptor,** or from a named pipe. That covers a process pool. For every
+  process it would spare the shell of `x=$(program) && touch done`.
+- **The handler's descriptor must be write-only.** With `exec 3<>fifo; cat fifo | program`, the shell only holds the pipe open.
+
+A handler's input is no longer protected, so a handler that continues can see an early end of its input. It has had the signal,
+and its run is `interrupted`. The other targets are literal. Slurm, systemd and HTCondor also offer only fixed targets.
+
+**Compatibility.** Schedulers and clients of 0.5.0 reject an unknown state, so the record and the JSON body have `failed` and a
+flag. A new agent under an old scheduler reports exit code 75. A stored pilot omits its default target, so `all` became `auto`
+without a migration.
+
+**Tests.** `tests/agent/test_signal_targets.py`, `tests/scheduler/test_interrupted_runs.py` and `tests/cluster/test_warnings.py`.
+
 ## Checkpoints of 0 bytes
 
 With Apptainer 1.4.5 and `--userns`, a TERM handler that reads a file of its image wrote 0 bytes under 0.3.1, because
-`squashfuse_ll` got the signal too. It now writes all of them, also with `--pid`.
-
-| Default | Verdict |
-| --- | --- |
-| Only the main process | A wrapper script dies without passing the signal on, and a shell runs no trap while its foreground child lives |
-| Only the process group | Spares Apptainer's server, which has its own, but also every worker of a launcher that calls `setsid` |
-| Only processes with a handler | The FUSE server has one, and the foreground child has none |
-| **All but FUSE servers and readers of a handler's pipe** | Chosen. It also covers `program \| gzip > checkpoint` |
+`squashfuse_ll` got the signal too. That is why `auto` spares FUSE servers. A signal to the process group alone would spare
+it too, but also every worker of a launcher that calls `setsid`.
 
 A second fault of the same kind: the init killed an attempt's other processes as soon as its main process had ended. Under
 `sh -c 'program; cleanup'`, the shell died of the signal and the program's handler got SIGKILL at once. The init now waits for
-the handlers and their pipe readers.
+the handlers and their helpers, but only until the kill that was planned at the signal. Otherwise a helper kept an extended
+run's nodes until its new walltime.

@@ -130,6 +130,11 @@ def signal_pidfd(pidfd: int, signal_number: int) -> None:
     call_kernel("pidfd_send_signal", _SYS_PIDFD_SEND_SIGNAL, pidfd, signal_number, 0, 0)
 
 
+def queue_signal(pid: int, signal_number: int) -> None:
+    """Unlike with kill(2), the recipient sees a negative `si_code`. An error is ignored."""
+    _libc.sigqueue(pid, signal_number, ctypes.c_void_p())
+
+
 def open_signalfd(signal_number: int) -> int:
     """Return a non-blocking descriptor that reads `signal_number`, which every thread must block."""
     signals = (ctypes.c_ulong * 16)(1 << (signal_number - 1))  # A sigset_t. The number is at most 32.

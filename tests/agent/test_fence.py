@@ -286,14 +286,14 @@ EFFECT_CASES = {  # Test ID: (script, expected effects of its last event, withou
     "revoke_of_rank_never_postpones": ([RANK_GRANT, GRACEFUL_REVOKE, Revoke(7, 20.0, 25.0)], []),
     "revoke_of_rank_advances": (
         [RANK_GRANT, GRACEFUL_REVOKE, Revoke(6, 0.0, 1.0, 10)],
-        [SignalProcesses(10), SetKillTimer(3.0)],
+        [SignalProcesses(10, kill_at_s=1.0), SetKillTimer(3.0)],
     ),
     "advanced_revoke_kills": (
         [GRANT, LAUNCH, GRACEFUL_REVOKE, Revoke(6, 0.0, 1.0, 10), 1.0, TIMER],
         [CloseContainment("reclaimed")],
     ),
     "grace_never_passes_return_time": ([LOAN, LAUNCH, Revoke(6, 500.0, 600.0)], []),
-    "signal": ([GRANT, LAUNCH, GRACEFUL_REVOKE, 5.0, TIMER], [SignalProcesses(15)]),
+    "signal": ([GRANT, LAUNCH, GRACEFUL_REVOKE, 5.0, TIMER], [SignalProcesses(15, kill_at_s=10.0)]),
     "signal_once": ([GRANT, LAUNCH, GRACEFUL_REVOKE, 5.0, TIMER, GRACEFUL_REVOKE], []),
     "kill": ([GRANT, LAUNCH, GRACEFUL_REVOKE, 10.0, TIMER], [CloseContainment("reclaimed")]),
     "revoke_never_postpones": ([GRANT, LAUNCH, GRACEFUL_REVOKE, Revoke(7, 20.0, 25.0)], []),
@@ -319,7 +319,7 @@ EFFECT_CASES = {  # Test ID: (script, expected effects of its last event, withou
     ),
     "revoke_advances": (
         [GRANT, LAUNCH, GRACEFUL_REVOKE, Revoke(6, 0.0, 1.0, 10)],
-        [SignalProcesses(10), SetKillTimer(3.0)],
+        [SignalProcesses(10, kill_at_s=1.0), SetKillTimer(3.0)],
     ),
     "time_limit": ([GRANT, create_launch(time_limit_s=2.0), 2.0, TIMER], [KillAttempt(TASK, "timed_out")]),
     "cancel": ([GRANT, LAUNCH, CANCEL], [KillAttempt(TASK, "cancelled")]),

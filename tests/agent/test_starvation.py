@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from nodelease.agent.containment.process_table import has_ended
-from nodelease.launch.output_filters import KILLED_FILTER_ERROR
+from nodelease.launch.leftovers import KILLED_READER_ERROR
 from nodelease.protocol.attempts import RenewLease
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import NodeReport
@@ -125,7 +125,7 @@ def test_task_that_has_called_exit_before_the_notice_has_exited():
 
 @pytest.mark.parametrize(
     ("redirection", "expected_kind", "expected_error"),
-    [("", "exited", ""), ("> >(cat; exec sleep 600)", "reclaimed", KILLED_FILTER_ERROR)],
+    [("", "exited", ""), ("> >(cat; exec sleep 600)", "reclaimed", KILLED_READER_ERROR)],
     ids=["no_filter", "filter"],
 )
 def test_kill_after_the_call_of_exit_counts_only_if_it_ends_a_filter(

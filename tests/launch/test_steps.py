@@ -297,17 +297,19 @@ def test_signal_ends_a_remote_shell_whose_command_it_has_ended(client):
     assert "continued" not in output
 
 
+@pytest.mark.slow
 def test_filter_of_a_step_finishes_and_a_reader_of_its_input_is_killed(client):
     request = start_request(client, ["sh", "-c", WAIT_SCRIPT], 1)
     script = "sleep 600 <&0 & exec > >(sleep 0.3; tr a-z A-Z); sleep 600 & echo result"
     process = run_cli("urgent", "exec", request.id, "--", "bash", "-c", script, input=b"")
-    assert (process.returncode, process.stdout, process.stderr) == (0, b"RESULT\n", b"")
+    assert (process.returncode, process.stdout) == (0, b"RESULT\n")
+    assert process.stderr.endswith(b"background processes were killed after its exit: 'sleep'\n")
 
 
 @pytest.mark.slow
-def test_step_fails_if_its_filter_times_out_with_an_open_file(client, tmp_path):
+def test_step_fails_if_its_filter_times_out(client):
     request = start_request(client, ["sh", "-c", WAIT_SCRIPT], 1)
-    script = f"exec > >(sleep 600 >{tmp_path}/out); echo result"
+    script = "exec > >(sleep 600); echo result"
     process = run_cli("urgent", "exec", request.id, "--", "bash", "-c", script, input=b"")
     assert process.returncode == 74 and b"files may be incomplete" in process.stderr
 

@@ -3,8 +3,22 @@
 A command gets the agent's value, usually 1,024, because `select` fails on a higher descriptor.
 """
 
+import errno
 import os
 import resource
+
+RESERVED_DESCRIPTOR_COUNT = 16  # For /proc, without which the init cannot tell how an attempt has ended.
+
+
+def get_descriptor_limit() -> int:
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+
+
+def require_free_descriptors() -> None:
+    """Call it before opening a descriptor that stays open. The kernel always assigns the lowest free one."""
+    os.close(descriptor := os.open("/", os.O_PATH))
+    if descriptor + RESERVED_DESCRIPTOR_COUNT >= (limit := get_descriptor_limit()):
+        raise OSError(errno.EMFILE, f"too many open files for the agent's hard RLIMIT_NOFILE of {limit}")
 
 
 class DescriptorLimit:

@@ -98,10 +98,11 @@ class SignalProcesses(Message):
     """Signals the attempts that have not ended yet, which become `reclaimed`."""
 
     signal_number: int
-    target: SignalTarget = "all"
+    target: SignalTarget = "auto"
     # Nothing starts any more, so the init closes after its last attempt. The fence's caller sets it.
     is_final: bool = False
     is_warning: bool = False  # It announces a run's walltime, so the ranks that then exit stay `exited`.
+    kill_at_s: float = math.inf  # No recipient is awaited beyond it, even if an extension moves the kill.
 
 
 class CloseContainment(Message):

@@ -18,7 +18,6 @@ from nodelease.agent.effects import (
     SendToPilot,
     SetKillTimer,
     SetTimeLimits,
-    SignalProcesses,
     SpoolOutcome,
 )
 from nodelease.agent.outcome_delivery import OutcomeDelivery
@@ -34,6 +33,7 @@ from nodelease.protocol.attempts import (
     Attach,
     Attached,
     AttemptId,
+    AttemptsEnded,
     Authority,
     Cancel,
     ConfirmOutcomes,
@@ -219,6 +219,20 @@ class Fence:
             elif is_partial:
                 ownership.detail = PARTIAL_START_DETAIL
                 self._end_grant(ownership, "containment_lost", now_s)
+            self._request_report()
+        return self._finish_step(now_s)
+
+    def handle_main_exit(self, attempt_id: AttemptId, now_s: float) -> list[Effect]:
+        """Only leftover processes of the task remain, so the pilot may use its slots."""
+        if (ownership := self._get_live_ownership()) is not None and ownership.release_slots(attempt_id):
+            message = AttemptsEnded([], [(ownership.grant.epoch, attempt_id)])
+            self._effects += self._delivery.send_to_sessions(ownership.grant.queue_id, message)
+        return self._finish_step(now_s)
+
+    def handle_interruption(self, now_s: float) -> list[Effect]:
+        """See `NodeReport.is_interrupted`. The leader must know it even if this node is lost afterwards."""
+        if (ownership := self._get_live_ownership()) is not None:
+            ownership.is_interrupted = True
             self._request_report()
         return self._finish_step(now_s)
 
@@ -436,6 +450,9 @@ class Fence:
         if answer.state != "ended":
             self._delivery.subscribe_to_end(peer, epoch)
         self._send(peer, answer)
+        running = ownership.running if ownership is not None and ownership.grant.epoch == epoch else {}
+        if keys := [(epoch, key) for key, attempt in running.items() if not attempt.slots]:
+            self._send(peer, AttemptsEnded([], keys))
 
     def _announce_ownership_end(self, epoch: int) -> None:
         """Send `OwnershipEnded` if every process of `epoch` is dead and every outcome has been sent."""
@@ -488,7 +505,7 @@ class Fence:
             if queue_id or outcome.attempt_id != RANK_ATTEMPT_ID:
                 new_outcomes.append(outcome)
             elif outcome.kind == "exited":
-                ownership.exit_code = outcome.exit_code
+                ownership.record_exit(outcome)
                 if not ownership.log_sync_count:  # Otherwise the report would not show the end yet.
                     self._request_report()
         self._effects += self._delivery.offer_outcomes(queue_id, new_outcomes)
@@ -515,11 +532,7 @@ class Fence:
                     self._kill_attempt(ownership, attempt_id, "timed_out")
             if now_s >= ownership.signal_at_s and not ownership.is_signalled:
                 ownership.is_signalled = True
-                grant = ownership.grant
-                is_warning = not grant.queue_id and not ownership.is_revoked
-                self._effects.append(
-                    SignalProcesses(ownership.signal_number, grant.signal_target, is_warning=is_warning)
-                )
+                self._effects.append(ownership.create_notice())
 
     def _end_grant(self, ownership: Ownership, reason: EndReason, now_s: float) -> None:
         if ownership.is_active:

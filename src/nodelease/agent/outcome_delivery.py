@@ -94,8 +94,10 @@ class OutcomeDelivery:
             self._outcomes[queue_id][outcome.attempt_id] = later
             if earlier.epoch != later.epoch:
                 effects.append(DeleteOutcome(earlier))
-        peers = (peer for peer, session_queue_id in self._sessions if session_queue_id == queue_id)
-        return effects + [SendToPilot(peer, AttemptsEnded(outcomes)) for peer in peers] if outcomes else []
+        return effects + self.send_to_sessions(queue_id, AttemptsEnded(outcomes)) if outcomes else []
+
+    def send_to_sessions(self, queue_id: str, message: AttemptsEnded) -> list[Effect]:
+        return [SendToPilot(peer, message) for peer, each_id in self._sessions if each_id == queue_id]
 
     def confirm_outcomes(self, confirmation: ConfirmOutcomes) -> list[Effect]:
         outcomes = self._outcomes.get(confirmation.queue_id, {})

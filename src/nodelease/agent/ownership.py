@@ -2,13 +2,20 @@
 
 import hmac
 import math
+import os
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from nodelease.agent.effects import PENDING_COPY_ERROR, RANK_ATTEMPT_ID, ResourceLimits, StartProcess
+from nodelease.agent.effects import (
+    PENDING_COPY_ERROR,
+    RANK_ATTEMPT_ID,
+    ResourceLimits,
+    SignalProcesses,
+    StartProcess,
+)
 from nodelease.gpus import create_gpu_variables
-from nodelease.protocol.attempts import AttemptId, Authority, Launch, OutcomeKind, RejectReason
+from nodelease.protocol.attempts import AttemptId, Authority, Launch, Outcome, OutcomeKind, RejectReason
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import (
     EndReason,
@@ -62,6 +69,8 @@ class Ownership:
         self.is_started = False
         self.start_delay_s = 0.0
         self.exit_code: int | None = None
+        self.is_interrupted = False  # As in `NodeReport`, as is the next.
+        self.kill_reason = ""
         self.exits_checked_at_s = -math.inf  # Of the latest `CheckExits` that the init has answered.
         self.output_error = ""
         self.end_reason: EndReason | None = None
@@ -150,6 +159,7 @@ class Ownership:
         report.is_started, report.exit_code = self.is_started, self.exit_code
         report.output_error, report.start_delay_s = self.output_error, self.start_delay_s
         report.command_epoch = self.grant.epoch
+        report.is_interrupted, report.kill_reason = self.is_interrupted, self.kill_reason
         if not self.is_empty and now_s <= self.expected_empty_at_s:
             report.exit_estimate_s = self.expected_empty_at_s - now_s
         if not self.is_revoked:
@@ -230,6 +240,28 @@ class Ownership:
             queue_id=self.grant.queue_id,
             time_out_at_s=attempt.time_out_at_s,
             time_limit_s=launch.time_limit_s or 0.0,
+        )
+
+    def release_slots(self, attempt_id: AttemptId) -> bool:
+        """Return False for an attempt with GPUs, which its leftover processes may still use."""
+        if (attempt := self.running.get(attempt_id)) is None or attempt.gpu_indices:
+            return False
+        attempt.slots = attempt.memory_mb = 0
+        return True
+
+    def record_exit(self, outcome: Outcome) -> None:
+        """`outcome` is that of the Grant's command."""
+        self.exit_code, self.kill_reason = outcome.exit_code, outcome.kill_reason
+        self.is_interrupted |= outcome.is_interrupted
+        if self.is_interrupted and self.exit_code == 0 and self.grant.exact_signal_target is None:
+            self.exit_code = os.EX_TEMPFAIL  # A scheduler of 0.5.0 ignores `is_interrupted`.
+
+    def create_notice(self) -> SignalProcesses:
+        return SignalProcesses(
+            self.signal_number,
+            self.grant.get_signal_target(),
+            is_warning=not self.grant.queue_id and not self.is_revoked,
+            kill_at_s=min(self.kill_at_s, self.end_at_s),
         )
 
     def list_time_limits(self) -> list[tuple[AttemptId, float]]:

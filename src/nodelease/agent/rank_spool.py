@@ -41,6 +41,7 @@ class RankSpool:
         assert epoch is not None
         self._saved_epoch, output = epoch, Output(error=report.output_error)
         outcome = Outcome(RANK_ATTEMPT_ID, epoch, "exited", report.exit_code, 0.0, output)
+        outcome = replace(outcome, kill_reason=report.kill_reason, is_interrupted=report.is_interrupted)
         if self._spool.add_outcome("", outcome):
             self._outcomes.pop((epoch, RANK_ATTEMPT_ID), None)
             self._delete_outcomes()
@@ -56,6 +57,7 @@ class RankSpool:
             outcome = self.former_exit.outcome
             report.command_epoch, report.is_started, report.exit_code = outcome.epoch, True, outcome.exit_code
             report.output_error = outcome.output_error
+            report.is_interrupted, report.kill_reason = outcome.is_interrupted, outcome.kill_reason
 
     def clear(self) -> None:
         self._delete_outcomes()
@@ -73,5 +75,7 @@ def _fold_records(records: list[SpoolRecord]) -> SpoolRecord | None:
     if not records or any(record.outcome.kind != "exited" for record in records):
         return None
     first = min(records, key=lambda record: (not record.outcome.exit_code, record.outcome.attempt_id.attempt))
+    is_interrupted = any(record.outcome.is_interrupted for record in records)
+    first = first._replace(outcome=replace(first.outcome, is_interrupted=is_interrupted))
     logs = (record.unsaved for record in records if record.unsaved is not None)
     return first._replace(unsaved=max(logs, key=lambda log: log.copies[0][1], default=None))

@@ -39,6 +39,8 @@ class RankGroup:
         self._starts: list[bool] = []  # The `is_started` of each rank that the init has reported.
         self._server_numbers = itertools.count()
         self._exit_code = 0
+        self._kill_reason = ""  # The first of any rank.
+        self._is_interrupted = False
         self._outcome: Outcome | None = None  # Of the latest rank, or of one that a handoff has ended.
 
     @property
@@ -97,6 +99,8 @@ class RankGroup:
         exit_code = -signal.SIGKILL if outcome.exit_code is None else outcome.exit_code
         if outcome.attempt_id != self.server_id:
             self._running.discard(outcome.attempt_id.attempt)
+            self._kill_reason = self._kill_reason or outcome.kill_reason
+            self._is_interrupted |= outcome.is_interrupted
             self.exits.append(RankExited(outcome.attempt_id.attempt, exit_code))
         if outcome.attempt_id == self.server_id:
             self.server_id, self.step_count = None, 0
@@ -119,7 +123,8 @@ class RankGroup:
             return None
         self.is_ended = True
         exit_code = self._exit_code or int(bool(self.failure))
-        return replace(self._outcome, attempt_id=RANK_ATTEMPT_ID, exit_code=exit_code)
+        outcome = replace(self._outcome, kill_reason=self._kill_reason, is_interrupted=self._is_interrupted)
+        return replace(outcome, attempt_id=RANK_ATTEMPT_ID, exit_code=exit_code)
 
     def _handle_rank_exit(self, local_rank: int, exit_code: int) -> None:
         self._exit_code = self._exit_code or exit_code

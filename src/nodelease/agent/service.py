@@ -19,10 +19,12 @@ from nodelease.agent.containment.channel import (
     CheckExits,
     CheckpointReported,
     InitToAgent,
+    MainProcessExited,
     OutputStaged,
     RankOutputFailed,
     RankStarted,
     ReadAttemptOutput,
+    RunInterrupted,
 )
 from nodelease.agent.containment.exit_monitor import ExitMonitor, read_anonymous_memory_kib
 from nodelease.agent.containment.init_handle import Containment
@@ -285,6 +287,10 @@ class AgentService:
                     task.add_done_callback(self._finish_task)
                 else:
                     endings.append(message)
+            elif isinstance(message, MainProcessExited):
+                self._apply_effects(self._fence.handle_main_exit(message.attempt_id, read_clock_s()))
+            elif isinstance(message, RunInterrupted):
+                self._apply_effects(self._fence.handle_interruption(read_clock_s()))
             elif isinstance(message, CheckpointReported):
                 self._fence.record_checkpoint(message.attempt_id, message.saved_s)
             elif isinstance(message, CheckExits):

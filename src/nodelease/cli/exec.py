@@ -115,13 +115,14 @@ def _execute_step(
             write_output=lambda key, data: outputs[key].extend(data),
         )
         stdout, stderr = (output.decode(errors="replace") for output in outputs.values())
-        print_result(
-            {"exit_code": result.exit_code, "failure": result.failure, "stdout": stdout, "stderr": stderr}, ""
-        )
+        summary = {"exit_code": result.exit_code, "failure": result.failure, "reason": result.reason}
+        print_result(summary | {"stdout": stdout, "stderr": stderr}, "")
     else:
         result = foreground.run_in_foreground(
             access, node_indices, ranks_per_node, command, has_terminal=has_terminal
         )
+        if result.reason is not None:
+            print(f"nodelease: {result.reason}", file=sys.stderr)
         if result.failure is not None:
             print(f"nodelease: the step has failed: {result.failure}", file=sys.stderr)
     raise typer.Exit(foreground.get_shell_exit_code(result.exit_code))

@@ -98,6 +98,8 @@ class StepFailed(Message):
 class StepEnded(Message):
     """Every rank on the node has ended, and its output has been sent."""
 
+    reason: str = ""  # As in `StepResult`.
+
 
 Request = JoinWorld | InviteToWorld | GetAccess | StartStep
 WorldMessage = Gather | Broadcast | Failure | EndWorld

@@ -216,6 +216,8 @@ class StepClient:
             if last_line := buffer.take_last_line():
                 self._write_lines(descriptor, last_line[:-1])
                 self._pending_separators[descriptor] = last_line[-1:]
+        if message is not None and message.reason:
+            self._result.reason = self._result.reason or f"{name}: {message.reason}"
         if message is None:
             cause = f"the connection to {name} has closed: the run has ended, or the node is lost"
             self._record_failure(cause, LOST_NODE_EXIT_CODE, ends_step=True)

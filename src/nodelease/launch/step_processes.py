@@ -17,6 +17,12 @@ from nodelease.launch.channel import Channel
 from nodelease.launch.control import LOST_FILES_EXIT_CODE
 from nodelease.launch.environment import RUN_DIGEST_VARIABLE, create_rank_variables, remove_default_devices
 from nodelease.launch.layout import RunContext, describe_exit, describe_rank, select_cpus
+from nodelease.launch.leftovers import (
+    KILLED_READER_ERROR,
+    UNFINISHED_READER_ERROR,
+    LeftoverWait,
+    list_group_orphans,
+)
 from nodelease.launch.messages import (
     Input,
     InputConsumed,
@@ -27,15 +33,10 @@ from nodelease.launch.messages import (
     StepEnded,
     StepFailed,
 )
-from nodelease.launch.output_filters import (
-    FILTER_POLL_INTERVAL_S,
-    UNFINISHED_FILTER_ERROR,
-    FilterWait,
-    list_group_orphans,
-)
 from nodelease.launch.world import World
 from nodelease.launch.world_service import WorldService
 from nodelease.output_files import format_loss_notice
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.inheritance import unpack_variables
 
 EXEC_FAILURE_EXIT_CODE = 127
@@ -55,6 +56,7 @@ class StepProcesses:
         self._command = replace(command, argv=request.command.argv)
         self._pids: set[int] = set()  # The process groups of the ranks.
         self._input_pipe = ""  # As /proc names it.
+        self._kill_reason = ""
         self._input_descriptor: int | None = None
         self._inputs: asyncio.Queue[bytes] = asyncio.Queue()
 
@@ -68,7 +70,7 @@ class StepProcesses:
         await asyncio.wait([input_task])
         self._close_input()
         await self.service.run()
-        self._channel.send(StepEnded())
+        self._channel.send(StepEnded(self._kill_reason))
         await request_task  # Until the client has read everything and closed the channel.
 
     async def _serve_requests(self) -> None:
@@ -126,7 +128,7 @@ class StepProcesses:
             stack.callback(os.close, pidfd := linux.open_pidfd(process.pid))
             tasks = [asyncio.create_task(self._copy_output(local_rank, *item)) for item in readers.items()]
             await _wait_until_readable(pidfd)
-            filter_wait = await self._end_process_group(process.pid, exit_code := process.wait())
+            wait = await self._end_process_group(process.pid, exit_code := process.wait())
             self._pids.remove(process.pid)
             for task in tasks:
                 task.cancel()
@@ -134,23 +136,26 @@ class StepProcesses:
             for stream, reader in readers.items():
                 for _ in range(_MAX_REMAINDER_READS):
                     self._copy_chunk(local_rank, stream, reader)
-            if filter_wait.error:
-                self._channel.send(Output(local_rank, 2, format_loss_notice(filter_wait.error)))
-            if exit_code == 0 and filter_wait.has_unfinished_file:
-                self._channel.send(Output(local_rank, 2, f"nodelease: {UNFINISHED_FILTER_ERROR}\n".encode()))
+            self._kill_reason = self._kill_reason or wait.reason
+            if wait.has_killed_reader:
+                self._channel.send(Output(local_rank, 2, format_loss_notice(KILLED_READER_ERROR)))
+            if exit_code == 0 and wait.has_killed_reader:
+                self._channel.send(Output(local_rank, 2, f"nodelease: {UNFINISHED_READER_ERROR}\n".encode()))
                 exit_code = LOST_FILES_EXIT_CODE
             self._handle_exit(local_rank, exit_code)
 
-    async def _end_process_group(self, group_id: int, exit_code: int) -> FilterWait:
-        """Kill what a reaped rank has left once its filters have ended."""
-        wait = FilterWait(is_failed_rank=exit_code != 0, input_pipe=self._input_pipe)
+    async def _end_process_group(self, group_id: int, exit_code: int) -> LeftoverWait:
+        """A process that has left the group, such as the daemon of an MPI launcher, ends with the run."""
+        wait = LeftoverWait(group_id, is_failed_rank=exit_code != 0, input_pipe=self._input_pipe)
         with contextlib.suppress(OSError):
-            while True:
+            while not wait.is_ended:
+                await asyncio.sleep(wait.check_at_s - read_clock_s())
                 os.killpg(group_id, 0)  # It raises once the group is empty.
-                wait.check_orphans(list_group_orphans(group_id))
-                if wait.is_ended:
-                    break
-                await asyncio.sleep(FILTER_POLL_INTERVAL_S)
+                try:
+                    # A listing can miss the child of a process that exits meanwhile.
+                    wait.check_orphans(list_group_orphans(group_id) or list_group_orphans(group_id))
+                except OSError as error:
+                    wait.handle_error(error)
             os.killpg(group_id, signal.SIGKILL)
         return wait
 

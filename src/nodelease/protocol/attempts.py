@@ -130,6 +130,7 @@ class Outcome(Part, frozen=True):
     # it has left running.
     kill_reason: str = ""
     marker_suffix: str = ""  # That of the `ResultTarget`, if the node has created a marker.
+    is_interrupted: bool = False  # Of a rank, as in `NodeReport`.
 
     @property
     def output_error(self) -> str:
@@ -179,7 +180,7 @@ class Attached(Message):
 
 class AttemptsEnded(Message):
     outcomes: list[Outcome]
-    # With their epochs. These have no process any more, but their outcomes wait for a slow file system.
+    # With their epochs. These hold no slot any more. Their outcomes wait for leftovers or a slow file system.
     unsaved_attempts: list[tuple[int, AttemptId]] = []
 
 

@@ -21,6 +21,7 @@ class StepResult(Struct):
     failure: str | None = None  # The first cause, such as "rank 5 on n3: exit code 3".
     stdout: bytes = b""  # Of all ranks, as is the next.
     stderr: bytes = b""
+    reason: str | None = None  # Names the leftover processes of a rank that were killed.
 
 
 def get_parent_index(node_index: int) -> int | None:

@@ -12,6 +12,7 @@ PROTOCOL_VERSION = 1
 
 # Which processes of an attempt get the signal of a notice; see agent/containment/recipients.py.
 SignalTarget = Literal["auto", "main", "all", "handlers"]
+POOL_VARIABLE = "NODELEASE_WORKER_POOL"  # Its value is the pool's id. It marks a task as a worker.
 
 
 class Message(Struct, array_like=True, tag=True):

@@ -1,7 +1,6 @@
 """What an init knows about one attempt, and the outcome that follows from it."""
 
 import signal
-from collections.abc import Callable
 
 from msgspec import Struct, field
 
@@ -11,7 +10,7 @@ from nodelease.agent.containment.spawner import Spawn
 from nodelease.agent.containment.workers import Worker
 from nodelease.agent.effects import StartProcess
 from nodelease.agent.output.staging import UnsavedFiles
-from nodelease.launch.output_filters import FilterWait
+from nodelease.launch.leftovers import LeftoverWait
 from nodelease.protocol.attempts import Outcome, OutcomeKind
 from nodelease.result_directories import get_attempt_directory
 
@@ -32,11 +31,13 @@ class Attempt(Struct, eq=False):
     captures: dict[str, OutputCapture] = field(default_factory=dict)  # By stream.
     # (reader, writer). The init keeps the writer, so that the exit wakes it once, and not for each pipe too.
     pipes: list[tuple[int, int]] = field(default_factory=list)
-    # The pids, by pidfd, of the processes that may still write a checkpoint.
-    awaited_pidfds: dict[int, int] = field(default_factory=dict)
-    on_awaited_exit: Callable[[int], None] | None = None  # Gets the pid of each of those that exits.
-    filter_wait: FilterWait | None = None  # Set by the main process's own exit.
-    signal_kind: OutcomeKind | None = None  # Set by a signal that reached the main process or a filter.
+    awaited_pidfds: set[int] = field(default_factory=set)  # Of processes that may still write a checkpoint.
+    await_until_s: float = 0.0
+    is_exit_own: bool = False  # The main process has ended without our SIGKILL, so its leftovers get time.
+    leftover_wait: LeftoverWait | None = None
+    are_slots_released: bool = False
+    is_interrupted: bool = False  # As in `Outcome`.
+    signal_kind: OutcomeKind | None = None  # Set by a signal that reached any process, or a killed reader.
     kill_kind: OutcomeKind | None = None  # Set by SIGKILL.
     exit_code: int | None = None
     is_exit_spooled: bool = False  # The spool has `exit_code`, although the outcome is not published.
@@ -54,8 +55,8 @@ class Attempt(Struct, eq=False):
         return max(self.start.time_out_at_s, own_time_s)
 
     @property
-    def is_awaiting_filters(self) -> bool:
-        return self.filter_wait is not None and not self.filter_wait.is_ended
+    def has_killed_reader(self) -> bool:
+        return self.leftover_wait is not None and self.leftover_wait.has_killed_reader
 
     def get_kind(self) -> OutcomeKind:
         # SIGKILL reaches the main process first, so any other exit code means that it had already ended.
@@ -76,6 +77,7 @@ class Attempt(Struct, eq=False):
             self.cpu_time_s,
             self.peak_memory_bytes,
             kill_reason=self.kill_reason,
+            is_interrupted=self.is_interrupted,
             saved_s=min(self.saved_s, self.duration_s),
             is_directory_missing=self.is_directory_missing,
             marker_suffix=self.start.result_target.marker_suffix if self.start.result_target else "",

@@ -50,6 +50,16 @@ class AttemptEnded(Message):
     unsaved: UnsavedFiles | None = None
 
 
+class MainProcessExited(Message):
+    """The task's outcome waits for its leftover processes, which hold no slot."""
+
+    attempt_id: AttemptId
+
+
+class RunInterrupted(Message):
+    """See `NodeReport.is_interrupted`. It precedes the signals, and also comes from a node without ranks."""
+
+
 class CheckpointReported(Message):
     attempt_id: AttemptId
     saved_s: float
@@ -70,6 +80,8 @@ InitToAgent = (
     RankStarted
     | RankOutputFailed
     | AttemptEnded
+    | MainProcessExited
+    | RunInterrupted
     | CheckpointReported
     | OutputStaged
     | OutputChunk

@@ -14,7 +14,7 @@ from nodelease.agent.containment.init import CLOSE_BATCH_S
 from nodelease.agent.containment.process_table import read_cpu_time_s, read_thread_states
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_CLOSE_EXTENSION_COUNT
 from nodelease.agent.teardown.child import open_tagged_process
-from nodelease.launch.output_filters import is_exiting
+from nodelease.launch.leftovers import is_exiting
 from nodelease.linux import iterate_descendants, signal_pidfd
 
 _MAX_KILL_CPU_TIME_S = 0.5  # An init that uses more before it kills its commands is busy, not starved.

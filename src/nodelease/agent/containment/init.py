@@ -43,7 +43,6 @@ from nodelease.agent.effects import (
     StartProcess,
 )
 from nodelease.agent.output.staging import StagingDirectory
-from nodelease.launch.output_filters import FILTER_POLL_INTERVAL_S
 from nodelease.protocol.attempts import OutcomeKind, OutputChunk
 from nodelease.protocol.clock import read_clock_s
 
@@ -142,10 +141,8 @@ class _Init:
         is_batching = self._batch_end_s is not None
         if supervisor.ending:
             supervisor.finish_attempts(may_postpone=is_batching)
-            if any(attempt.is_awaiting_filters for attempt in supervisor.ending):
-                timeout_ms = min(
-                    1000 * FILTER_POLL_INTERVAL_S, math.inf if timeout_ms is None else timeout_ms
-                )
+            if (delay_s := supervisor.get_check_time() - read_clock_s()) < _MAX_POLL_TIMEOUT_S:
+                timeout_ms = min(1000 * max(delay_s, 0.0), math.inf if timeout_ms is None else timeout_ms)
         if self._has_final_notice and not supervisor.attempts and not supervisor.is_closed:
             self._close("reclaimed")
         if channel.is_at_end or (supervisor.is_closed and not supervisor.attempts):
@@ -195,7 +192,7 @@ class _Init:
             elif descriptor in supervisor.worker_attempts:
                 answered_attempts.append(supervisor.worker_attempts[descriptor])
             elif descriptor in supervisor.awaiting_attempts:
-                supervisor.handle_awaited_exit(descriptor)
+                supervisor.close_pidfd(descriptor)
             else:
                 supervisor.outcomes.record_checkpoints()
         for attempt in answered_attempts:

@@ -1,65 +1,25 @@
-"""Sends the signal of a notice to the processes of an init's attempts.
+"""Sends the signal of a notice to the processes of an init's attempts."""
 
-A handler needs its helpers to write a checkpoint, so even the target "all" spares two kinds: the server of a
-FUSE mount, such as that of a container's image, and a process without a handler that reads a handler's pipe.
-The exit code counts after a warning, so that also spares the processes that write a handler's input, until
-that handler has exited.
-"""
-
-import contextlib
-import os
-import re
 import signal
-from collections import Counter, defaultdict
 
+from nodelease import linux
+from nodelease.agent.containment.attempt import Attempt
 from nodelease.agent.containment.process_table import (
     Process,
     ProcessTable,
     has_ended,
-    is_signal_handled,
     read_thread_states,
     send_signal,
 )
+from nodelease.agent.containment.recipients import Selection, select_recipients
 from nodelease.agent.containment.supervisor import Supervisor
 from nodelease.agent.effects import SignalProcesses
-from nodelease.launch.output_filters import find_input_pipes, find_written_targets, list_descriptor_paths
-from nodelease.linux import read_proc_file
-from nodelease.protocol.attempts import OutcomeKind
 from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.message import POOL_VARIABLE, SignalTarget
 
 STOP_TIMEOUT_S = 0.1
 
-_FUSE_DEVICE = "/dev/fuse"
-_CLEANUP_PROGRAMS = ("gzip", "sort", "xz")  # They catch a signal only to delete their files before they die.
-_PROGRESS_PROGRAMS = ("dd", "xz")  # At `_PROGRESS_SIGNALS`, they only print their progress, and continue.
-_PROGRESS_SIGNALS = (signal.SIGUSR1, signal.SIGALRM)
-# Any other reader of a named pipe may be the program that a shell waits for before it runs its trap.
-_FILTER_PROGRAMS = ("bzip2", "cat", "dd", "gzip", "lz4", "pigz", "sort", "tee", "xz", "zstd")
-_DESCRIPTOR_PATH_PATTERN = re.compile(rb"/(?:dev|proc/self)/fd/(\d+)")
 _STOP_SIGNALS = (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)  # SIGCONT discards them.
-
-# By the pid of a handler, the processes that write its input, each with the pipe that it writes.
-_InputWriters = dict[int, set[tuple[Process, str]]]
-
-
-class _DeferredSignal:
-    """Signals a spared writer once its handlers have exited, since a shell with a trap may wait for it."""
-
-    def __init__(self, input_writers: _InputWriters, signal_number: int) -> None:
-        self._input_writers = input_writers
-        self._signal_number = signal_number
-        self._handler_counts = Counter(each for writers in input_writers.values() for each, _ in writers)
-
-    def handle_exit(self, handler_pid: int) -> None:
-        writers = self._input_writers.pop(handler_pid, set())
-        self._handler_counts.subtract(each for each, _ in writers)
-        # One that has closed its pipe has finished that input, or its pid has been reused.
-        for pid in {
-            each.pid
-            for each, pipe in writers
-            if not self._handler_counts[each] and _is_pipe_writer(each, pipe)
-        }:
-            send_signal(pid, self._signal_number)
 
 
 class Notice:
@@ -71,8 +31,7 @@ class Notice:
 
     def __init__(self, command: SignalProcesses, supervisor: Supervisor, table: ProcessTable) -> None:
         self.stopping_pids: set[int] = set()  # Main processes that have been sent SIGSTOP, and no signal yet.
-        self._signal_number = command.signal_number
-        self._signal_kind: OutcomeKind | None = None if command.is_warning else "reclaimed"
+        self._command = command
         self._supervisor = supervisor
         self._process_table = table
         for attempt in list(supervisor.attempts.values()):
@@ -81,7 +40,7 @@ class Notice:
             elif attempt.pid in supervisor.running:
                 send_signal(attempt.pid, signal.SIGSTOP)
                 self.stopping_pids.add(attempt.pid)
-        self._processes = self._group_processes() if command.target == "all" else {}
+        self._processes = {} if command.target == "main" else self._group_processes()
         self.timeout_at_s = read_clock_s() + STOP_TIMEOUT_S
         supervisor.on_child_change = self._handle_child_change
 
@@ -123,132 +82,55 @@ class Notice:
 
     def _signal_attempt(self, main_pid: int) -> None:
         """Signal and continue one attempt, and await the processes that may write a checkpoint after it."""
-        attempt = self._supervisor.running.get(main_pid)
+        attempt, command = self._supervisor.running.get(main_pid), self._command
         if attempt is None or attempt.kill_kind or self._supervisor.collect_answer(attempt):
             send_signal(main_pid, signal.SIGCONT)  # A worker that has answered.
             return
-        attempt.signal_kind, signal_number = self._signal_kind, self._signal_number
-        processes = self._processes.get(attempt.tag, [])
-        if len(processes) > 1:
-            signalled_pids, awaited_pids, input_writers = _select_processes(
-                main_pid, processes, signal_number, is_warning=self._signal_kind is None
-            )
-            attempt.on_awaited_exit = _DeferredSignal(input_writers, signal_number).handle_exit
+        pids, awaited_pids = self._select_pids(attempt)
+        if not command.is_warning and pids:
+            attempt.signal_kind = "reclaimed"
+        elif command.is_warning and set(pids) - {main_pid}:
+            self._supervisor.interrupt_ranks()
+        if command.signal_number in _STOP_SIGNALS:
+            send_signal(main_pid, signal.SIGCONT)
+        if self._get_target(attempt) == "main":
+            linux.queue_signal(main_pid, command.signal_number)  # `nodelease exec` forwards only this one.
         else:
-            is_leader = bool(processes) and processes[0].group_id == main_pid
-            signalled_pids, awaited_pids = [-main_pid if is_leader else main_pid], []
-        if signal_number in _STOP_SIGNALS:
+            for pid in pids:
+                send_signal(pid, command.signal_number)
+        if command.signal_number not in _STOP_SIGNALS:
             send_signal(main_pid, signal.SIGCONT)
-        for pid in signalled_pids:
-            send_signal(pid, signal_number)
-        if signal_number not in _STOP_SIGNALS:
-            send_signal(main_pid, signal.SIGCONT)
-        self._supervisor.await_processes(attempt, awaited_pids)
+        self._supervisor.await_processes(attempt, awaited_pids, command.kill_at_s)
 
+    def _get_target(self, attempt: Attempt) -> SignalTarget:
+        """A worker would report the work of its signalled children as finished."""
+        is_worker = POOL_VARIABLE in attempt.start.command.environment
+        return "main" if is_worker and self._command.target == "auto" else self._command.target
 
-def _select_processes(
-    main_pid: int, processes: list[Process], signal_number: int, *, is_warning: bool
-) -> tuple[list[int], list[int], _InputWriters]:
-    """Return the pids to signal, of which a negative one is a process group, the pids to await, and the
-    processes that are spared only as the writers of a handler's input."""
-    paths = {each.pid: list_descriptor_paths(each.proc_pid) for each in processes}
-    spared_pids = {pid for pid in paths if pid != main_pid and _FUSE_DEVICE in map(_read_link, paths[pid])}
-    candidates = [each for each in processes if each.pid not in spared_pids]
-    catchers = {each for each in candidates if is_signal_handled(each.proc_pid, signal_number)}
-    progress_programs = _PROGRESS_PROGRAMS if signal_number in _PROGRESS_SIGNALS else ()
-    # These survive, so their readers are spared. They never exit at the signal, so their writers need it.
-    progress_reporters = {each for each in catchers if _read_program_name(each) in progress_programs}
-    handlers = {
-        each for each in catchers - progress_reporters if _read_program_name(each) not in _CLEANUP_PROGRAMS
-    }
-    others = [each for each in candidates if each.pid != main_pid and each not in handlers]
-    # A spared reader turns the death of its writer into exit code 0, so a warning spares fewer.
-    readers = [each for each in others if not (is_warning and each in catchers)]
-    helpers = _select_helpers(handlers | progress_reporters, readers, paths, is_anonymous_only=is_warning)
-    input_writers = _select_input_writers(handlers, others, paths) if is_warning and others else {}
-    for writers in input_writers.values():
-        writers -= {(each, pipe) for each, pipe in writers if each in helpers}
-    spared_writers = {each for writers in input_writers.values() for each, _ in writers}
-    spared_pids.update(each.pid for each in helpers | spared_writers)
-    members = {each.pid for each in processes if each.group_id == main_pid}
-    other_pids = [each.pid for each in processes if each.pid not in spared_pids and each.pid != main_pid]
-    # Only a signal to the group also reaches a process that was forked after `processes` were listed.
-    if main_pid in members and not members & spared_pids:
-        signalled_pids = [-main_pid, *(pid for pid in other_pids if pid not in members)]
-    else:
-        signalled_pids = [main_pid, *other_pids]
-    awaited_pids = [each.pid for each in (catchers - spared_writers) | helpers if each.pid != main_pid]
-    return signalled_pids, awaited_pids, input_writers
-
-
-def _select_helpers(
-    handlers: set[Process], readers: list[Process], paths: dict[int, list[str]], *, is_anonymous_only: bool
-) -> set[Process]:
-    """Return the `readers` of a handler's pipe, and so on along a pipeline."""
-    descriptors: defaultdict[str, list[tuple[Process, str]]] = defaultdict(list)  # By target.
-    for reader in readers if handlers else ():
-        for path in paths[reader.pid]:
-            descriptors[_read_link(path)].append((reader, path))
-    helpers: set[Process] = set()
-    writers = handlers
-    while writers and descriptors:
-        outputs = find_written_targets([path for each in writers for path in paths[each.pid]])
-        if is_anonymous_only:
-            outputs = {target for target in outputs if target.startswith("pipe:")}
-        matches = [match for target in outputs for match in descriptors.pop(target, ())]
-        writers = {reader for reader, path in matches if _is_helper_input(reader, path)} - helpers
-        helpers |= writers
-    return helpers
-
-
-def _is_helper_input(reader: Process, path: str) -> bool:
-    return any(
-        pipe.startswith("pipe:") or _read_program_name(reader) in _FILTER_PROGRAMS
-        for pipe in find_input_pipes([path])
-    )
-
-
-def _select_input_writers(
-    handlers: set[Process], others: list[Process], paths: dict[int, list[str]]
-) -> _InputWriters:
-    """Return those of `others` whose death would look like the end of a handler's input.
-
-    A shell runs a trap only after its command has ended. So the pipe of a command substitution does not
-    count, and neither does a pipe that a handler writes to.
-    """
-    inputs = {each.pid: _find_handler_inputs(each, paths[each.pid]) for each in handlers}
-    if not any(inputs.values()):  # The rest reads every descriptor of every process.
-        return {}
-    handled_pipes = find_written_targets([path for each in handlers for path in paths[each.pid]])
-    writers_by_pipe: defaultdict[str, set[Process]] = defaultdict(set)
-    for process in others:
-        for target in find_written_targets(paths[process.pid]) - handled_pipes:
-            writers_by_pipe[target].add(process)
-    input_writers: _InputWriters = {}
-    for pid, pipes in inputs.items():
-        writers = input_writers[pid] = set()
-        while new_writers := {(each, pipe) for pipe in pipes for each in writers_by_pipe[pipe]} - writers:
-            writers |= new_writers
-            writer_paths = [path for each, _ in new_writers for path in paths[each.pid]]
-            pipes = find_input_pipes(writer_paths, is_any_descriptor=True)
-    return input_writers
-
-
-def _find_handler_inputs(handler: Process, paths: list[str]) -> set[str]:
-    numbers = _DESCRIPTOR_PATH_PATTERN.findall(read_proc_file(f"{handler.proc_pid}/cmdline"))
-    argument_paths = [f"/proc/{handler.proc_pid}/fd/{number.decode()}" for number in numbers]
-    return find_input_pipes(paths) | find_input_pipes(argument_paths, is_any_descriptor=True)
-
-
-def _read_program_name(process: Process) -> str:
-    return os.path.basename(_read_link(f"/proc/{process.proc_pid}/exe"))
-
-
-def _is_pipe_writer(process: Process, pipe: str) -> bool:
-    return pipe in find_written_targets(list_descriptor_paths(process.proc_pid))
-
-
-def _read_link(path: str) -> str:
-    with contextlib.suppress(OSError):
-        return os.readlink(path)
-    return ""
+    def _select_pids(self, attempt: Attempt) -> tuple[list[int], list[int]]:
+        """Return the pids to signal, of which a negative one is a process group, and the pids to await."""
+        main_pid, target, command = attempt.pid, self._get_target(attempt), self._command
+        if target == "main":
+            return [main_pid], []
+        processes = self._processes.get(attempt.tag, [])
+        if command.is_warning and len(processes) == 1 and linux.list_children(processes[0].proc_pid):
+            self._processes = self._group_processes()  # It has forked between the listing and its stop.
+            processes = self._processes.get(attempt.tag, [])
+        if len(processes) > 1:
+            processes = [each for each in processes if each.pid == main_pid or not has_ended(each.proc_pid)]
+        recipients, awaited = Selection(processes, [])
+        if len(processes) > 1 or target == "handlers":
+            is_server = attempt.start.is_step_server
+            recipients, awaited = select_recipients(
+                target, command.signal_number, main_pid, processes, is_main_ours=is_server
+            )
+        # The main process comes first, so that it does not act on a child's death before its own signal.
+        pids = sorted((each.pid for each in recipients), key=lambda pid: pid != main_pid)
+        members = {each.pid for each in processes if each.group_id == main_pid}
+        may_reach_others = target != "handlers" and not (command.is_warning and pids == [main_pid])
+        if may_reach_others and main_pid in members and members.issubset(pids):
+            # Only a signal to the group also reaches a process that was forked after the listing.
+            pids = [-main_pid, *(pid for pid in pids if pid not in members)]
+        elif target != "handlers" and main_pid not in pids:  # It has changed its tag, or the listing failed.
+            pids.insert(0, main_pid)
+        return pids, [each.pid for each in awaited if each.pid != main_pid]

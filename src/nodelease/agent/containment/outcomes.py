@@ -11,12 +11,9 @@ from nodelease.agent.containment.pipes import OutputPipes
 from nodelease.agent.effects import OpenContainment
 from nodelease.agent.spool import Spool, SpoolRecord, write_record
 from nodelease.launch.control import LOST_FILES_EXIT_CODE
-from nodelease.launch.output_filters import UNFINISHED_FILTER_ERROR
+from nodelease.launch.leftovers import UNFINISHED_READER_ERROR
 from nodelease.protocol.attempts import AttemptId
 from nodelease.protocol.clock import read_clock_s
-from nodelease.result_directories import get_attempt_directory
-
-_MAX_KILLED_NAME_COUNT = 4
 
 _logger = logging.getLogger(__name__)
 
@@ -70,7 +67,7 @@ class OutcomeWriter:
         records = []
         for attempt, kind in zip(attempts, kinds, strict=True):
             if kind == "exited":
-                self._check_filters(attempt)
+                self._check_leftovers(attempt)
             unsaved = self._pipes.drain_pipes(attempt)
             outcome = attempt.create_outcome(self._grant.epoch, kind)
             records.append(record := self._spool.create_record(self._grant.queue_id, outcome, unsaved))
@@ -78,20 +75,12 @@ class OutcomeWriter:
                 write_record(self._spool_descriptor, attempt.start.spool_offset, record)
         return records
 
-    def _check_filters(self, attempt: Attempt) -> None:
-        """Fail an attempt whose killed filter may not have finished a file or the result directory.
-
-        Other killed processes cannot be told from daemons, so a success only names them.
-        """
-        wait = attempt.filter_wait
-        if attempt.exit_code != 0 or wait is None:
-            return
-        if wait.has_timed_out and (wait.has_unfinished_file or get_attempt_directory(attempt.start.command)):
-            self._pipes.write_error(attempt, f"nodelease: {UNFINISHED_FILTER_ERROR}\n")
+    def _check_leftovers(self, attempt: Attempt) -> None:
+        if attempt.leftover_wait is not None:
+            attempt.kill_reason = attempt.kill_reason or attempt.leftover_wait.reason
+        if attempt.exit_code == 0 and attempt.has_killed_reader:
+            self._pipes.write_error(attempt, f"nodelease: {UNFINISHED_READER_ERROR}\n")
             attempt.exit_code = LOST_FILES_EXIT_CODE
-        elif wait.killed_names:
-            names = ", ".join(map(repr, sorted(wait.killed_names)[:_MAX_KILLED_NAME_COUNT]))
-            attempt.kill_reason = f"background processes were killed at its exit: {names}"
 
     def publish_outcomes(self, attempts: list[Attempt]) -> None:
         for attempt, record in zip(attempts, self.spool_outcomes(attempts), strict=True):

@@ -8,6 +8,7 @@ from nodelease.agent.account import FileOwner
 from nodelease.agent.containment.attempt import Attempt
 from nodelease.agent.containment.channel import Channel, OutputStaged, RankOutputFailed
 from nodelease.agent.containment.output import MAX_INLINE_BYTES, OutputCapture
+from nodelease.agent.descriptor_limit import require_free_descriptors
 from nodelease.agent.effects import OpenContainment
 from nodelease.agent.output.staging import (
     CopyJob,
@@ -16,6 +17,7 @@ from nodelease.agent.output.staging import (
     UnsavedFiles,
     create_job_name,
 )
+from nodelease.launch.leftovers import KILLED_READER_ERROR
 from nodelease.launch.line_buffer import LineBuffer
 from nodelease.protocol.attempts import AttemptId, format_task_output_path
 
@@ -77,18 +79,18 @@ class OutputPipes:
                 pass
             if reader in self._line_buffers:
                 self._rank_log.append(self._line_buffers[reader].take_last_line())
-        filter_error = "" if attempt.filter_wait is None else attempt.filter_wait.error
+        reader_error = KILLED_READER_ERROR if attempt.has_killed_reader else ""
         if self._grant.queue_id:
             # The standard output of a worker's request is its result.
             is_request = attempt.start.command.worker_request is not None
-            for stream, capture in attempt.captures.items() if filter_error else ():
+            for stream, capture in attempt.captures.items() if reader_error else ():
                 if stream == "stderr" or not is_request:
-                    capture.error = capture.error or filter_error
+                    capture.error = capture.error or reader_error
             return attempt.list_unsaved_files(self.owner)
         # Also after the run's own notice, or a kill because its world has failed.
         has_exited = attempt.get_kind() == "exited" or attempt.kill_kind in (None, "cancelled")
         self._rank_log.append(b"", requires_file=has_exited)  # A leader of 0.5.0 expects the file.
-        self._report_rank_error(filter_error)
+        self._report_rank_error(reader_error)
         if (file := self._rank_log.file) is None:
             return None
         return UnsavedFiles([(file.job, file.size_bytes)], "", self.owner)
@@ -111,6 +113,7 @@ class OutputPipes:
         self._staging.close()
 
     def _open_pipe(self, attempt: Attempt, capture: OutputCapture) -> int:
+        require_free_descriptors()
         reader, writer = os.pipe()
         os.set_blocking(reader, False)
         self.captures[reader] = capture
@@ -131,6 +134,7 @@ class OutputPipes:
         return bool(data)
 
     def _stage_task_file(self, attempt_id: AttemptId, stream: str) -> StagedFile:
+        require_free_descriptors()
         suffix = format_task_output_path(self._grant.queue_id, attempt_id, self._grant.epoch, stream)
         return self._stage_file(self._output_directory + suffix)
 
@@ -142,7 +146,7 @@ class OutputPipes:
         self._channel.enqueue(OutputStaged(file.job))
         return file
 
-    def _report_rank_error(self, filter_error: str = "") -> None:
-        if (error := self._rank_log.error or filter_error) and not self._is_rank_error_sent:
+    def _report_rank_error(self, reader_error: str = "") -> None:
+        if (error := self._rank_log.error or reader_error) and not self._is_rank_error_sent:
             self._is_rank_error_sent = True
             self._channel.enqueue(RankOutputFailed(error))

@@ -91,13 +91,6 @@ def read_exit_code(proc_pid: int) -> int | None:
     return os.waitstatus_to_exitcode(max(int(fields[_STAT_EXIT_CODE]) for fields in threads))
 
 
-def is_signal_handled(proc_pid: int, signal_number: int) -> bool:
-    """Return whether the process catches or blocks the signal."""
-    status = read_proc_file(f"{proc_pid}/status")
-    masks = (mask for name in (b"SigCgt", b"SigBlk") for mask in get_status_field(status, name))
-    return any(int(mask, 16) >> (signal_number - 1) & 1 for mask in masks)
-
-
 class Process(Struct, frozen=True):
     pid: int
     proc_pid: int
@@ -129,6 +122,14 @@ class ProcessTable:
     def get_attempt_tag(self, proc_pid: int) -> int | None:
         """Return the tag with which the process's attempt started, even if its soft limit has changed."""
         return None if (tags := read_tags(proc_pid)) is None else self._attempt_tags.get(tags[1], tags[0])
+
+    def read_child_tag(self, proc_pid: int) -> int | None:
+        """Like `get_attempt_tag` for an unreaped child, but it raises OSError if /proc cannot be read."""
+        if (tag := self.get_attempt_tag(proc_pid)) is None:
+            with contextlib.suppress(FileNotFoundError, PermissionError):
+                os.close(os.open(f"/proc/{proc_pid}/limits", os.O_RDONLY))
+            return self.get_attempt_tag(proc_pid)
+        return tag
 
     def remove_unused_tags(self, used_tags: set[int]) -> None:
         self._attempt_tags = {limit: tag for limit, tag in self._attempt_tags.items() if tag in used_tags}

@@ -1,6 +1,6 @@
 """Kills and reaps the processes of an init's attempts, and decides when an attempt has ended."""
 
-import errno
+import contextlib
 import math
 import os
 import select
@@ -10,7 +10,7 @@ from collections.abc import Callable
 from nodelease import linux
 from nodelease.agent.containment.attempt import Attempt
 from nodelease.agent.containment.cgroups import ContainmentCgroups
-from nodelease.agent.containment.channel import Channel, RankStarted
+from nodelease.agent.containment.channel import Channel, MainProcessExited, RankStarted, RunInterrupted
 from nodelease.agent.containment.outcomes import OutcomeWriter
 from nodelease.agent.containment.pipes import OutputPipes
 from nodelease.agent.containment.process_table import (
@@ -22,13 +22,16 @@ from nodelease.agent.containment.process_table import (
     send_signal,
 )
 from nodelease.agent.containment.workers import Worker, WorkerCache
+from nodelease.agent.descriptor_limit import get_descriptor_limit, require_free_descriptors
 from nodelease.agent.spool import Spool
-from nodelease.launch.output_filters import FilterWait, is_exiting, is_killed
+from nodelease.launch.leftovers import LeftoverWait, Orphan, is_exiting, is_killed
 from nodelease.protocol.attempts import AttemptId, OutcomeKind
 from nodelease.protocol.clock import read_clock_s
 
 _WAIT_OPTIONS = os.WNOHANG | os.WUNTRACED
-_REAPED_ERRNOS = (errno.ESRCH, errno.EINVAL, errno.ENOENT)  # Of pidfd_open, by the kernel's version.
+_RETRY_INTERVAL_S = 0.1  # After a failure to read /proc.
+# Further attempts keep their slots while they wait for their leftovers, because each holds descriptors.
+_MAX_RELEASED_COUNT, _DESCRIPTORS_PER_RELEASE = 1024, 32
 _FAILED_EXEC_EXIT_CODE = 127  # Of posix_spawn's child. Only the thread that called it knows the cause.
 
 
@@ -64,6 +67,8 @@ class Supervisor:
         self._process_table = process_table
         self._pipes = pipes
         self._cgroups = cgroups
+        self._orphan_tags: dict[int, int | None] = {}  # By pid, until the orphan is reaped.
+        self._retry_at_s = math.inf
 
     def set_main_process(self, attempt: Attempt, pid: int) -> None:
         """A `pid` of 0 means that the child has failed to execute the command."""
@@ -115,26 +120,34 @@ class Supervisor:
             self._detach_worker(attempt)
             worker.close()
 
-    def await_processes(self, attempt: Attempt, pids: list[int]) -> None:
-        """Keep `attempt` from ending before `pids` have exited."""
+    def await_processes(self, attempt: Attempt, pids: list[int], until_s: float) -> None:
+        """Keep `attempt` from ending before `pids` have exited, or `until_s` has come."""
+        attempt.await_until_s = until_s
         for pid in pids:
-            try:
-                pidfd = linux.open_pidfd(pid)
-                attempt.awaited_pidfds[pidfd] = pid
+            with contextlib.suppress(OSError):
+                require_free_descriptors()
+                attempt.awaited_pidfds.add(pidfd := linux.open_pidfd(pid))
                 self.awaiting_attempts[pidfd] = attempt
                 self._poller.register(pidfd, select.POLLIN)
-            except OSError as error:
-                if error.errno in _REAPED_ERRNOS and attempt.on_awaited_exit is not None:
-                    attempt.on_awaited_exit(pid)
 
-    def handle_awaited_exit(self, pidfd: int) -> None:
-        attempt = self.awaiting_attempts[pidfd]
-        if attempt.on_awaited_exit is not None:
-            attempt.on_awaited_exit(attempt.awaited_pidfds[pidfd])
-        self.close_pidfd(pidfd)
+    def interrupt_ranks(self) -> None:
+        """A warning is about to reach other processes than the main ones."""
+        if not all(attempt.is_interrupted for attempt in self.attempts.values()):
+            self._channel.enqueue(RunInterrupted())
+            self._channel.flush()
+            for attempt in self.attempts.values():
+                attempt.is_interrupted = True
+
+    def get_check_time(self) -> float:
+        """Return when `finish_attempts` is due even if no process exits."""
+        if self._retry_at_s < math.inf:
+            return self._retry_at_s
+        times_s = [attempt.await_until_s for attempt in self.ending if attempt.awaited_pidfds]
+        waits = (attempt.leftover_wait for attempt in self.ending)
+        return min([math.inf, *times_s, *(wait.check_at_s for wait in waits if wait and not wait.is_ended)])
 
     def close_pidfd(self, pidfd: int) -> None:
-        del self.awaiting_attempts.pop(pidfd).awaited_pidfds[pidfd]
+        self.awaiting_attempts.pop(pidfd).awaited_pidfds.remove(pidfd)
         self._poller.unregister(pidfd)
         os.close(pidfd)
 
@@ -144,8 +157,8 @@ class Supervisor:
             return
         for pidfd in list(attempt.awaited_pidfds):
             self.close_pidfd(pidfd)
-        if attempt.is_awaiting_filters:
-            self._end_filter_wait(attempt, kind)
+        if attempt.is_exit_own:
+            self._end_leftover_wait(attempt, kind)
         if attempt.pid in self.running:
             if not attempt.kill_kind and not attempt.start.is_step_server:
                 proc_pid = proc_pid or self._process_table.get_proc_pid(attempt.pid)
@@ -169,8 +182,8 @@ class Supervisor:
 
     def apply_time_limits(self, now_s: float) -> None:
         self.time_out_at_s = math.inf
-        self.reap_children()  # A main process that has exited may have left filters.
-        for attempt in list(self.attempts.values()):
+        self.reap_children()  # A time limit ends at the main process's exit.
+        for attempt in [each for each in self.attempts.values() if not each.is_exit_own]:
             if attempt.is_starting and attempt.executed_at_s is None and self.has_executed(attempt):
                 attempt.executed_at_s = now_s
             if now_s >= attempt.time_out_at_s:
@@ -181,7 +194,7 @@ class Supervisor:
                 self.time_out_at_s = min(self.time_out_at_s, attempt.time_out_at_s)
 
     def kill_all_attempts(self, kind: OutcomeKind) -> None:
-        self.reap_children()  # A main process that has exited may have left filters.
+        self.reap_children()  # A main process that has exited may have left readers.
         self.is_closed = True
         proc_pids = dict(self._process_table.list_unknown_children(set())) if self.running else {}
         for attempt in list(self.attempts.values()):
@@ -200,6 +213,7 @@ class Supervisor:
                 self.on_child_change(pid, is_stopped)
             if is_stopped:
                 continue
+            self._orphan_tags.pop(pid, None)
             if (attempt := self.running.pop(pid, None)) is None:
                 self.workers.discard_worker(pid)
                 continue
@@ -212,8 +226,7 @@ class Supervisor:
                 if attempt.kill_reason:
                     self._pipes.write_error(attempt, f"nodelease: {attempt.kill_reason}\n")
             if not attempt.kill_kind and not attempt.start.is_step_server:
-                is_rank = attempt.start.limits is None
-                attempt.filter_wait = FilterWait(is_failed_rank=is_rank and attempt.exit_code != 0)
+                attempt.is_exit_own = True
             elif not attempt.awaited_pidfds and not self.is_closed:
                 send_signal(-pid, signal.SIGKILL)  # Its process group.
             self.end_main_process(attempt)
@@ -224,13 +237,22 @@ class Supervisor:
         With `may_postpone`, those of killed attempts wait for the other main processes, because one pass over
         all of them costs a fraction of one pass for each.
         """
+        self._retry_at_s = math.inf
+        for pidfd, attempt in list(self.awaiting_attempts.items()):
+            if read_clock_s() >= attempt.await_until_s:
+                self.close_pidfd(pidfd)
         ended = [attempt for attempt in self.ending if not attempt.is_starting and not attempt.awaited_pidfds]
         if len(ended) > 1:
             ended.sort(key=lambda attempt: attempt.get_kind() != "exited")
         if not ended or (may_postpone and self.running and ended[0].get_kind() != "exited"):
             return
-        if orphans := self._list_orphans():
-            ended = [attempt for attempt in ended if not self._await_filters(attempt, orphans)]
+        try:
+            orphans = self._group_orphans()
+        except OSError:
+            self._retry_at_s = read_clock_s() + _RETRY_INTERVAL_S
+            return
+        if orphans:
+            ended = [attempt for attempt in ended if not self._await_leftovers(attempt, orphans)]
             if not ended:
                 return
             ended_tags = {attempt.tag for attempt in ended}
@@ -265,63 +287,82 @@ class Supervisor:
             attempt.is_exit_spooled = attempt.exit_code is not None
         return not any(each.exit_code is None and pid in runnable_pids for pid, each in self.running.items())
 
-    def _list_orphans(self) -> list[tuple[int, int]]:
-        return self._process_table.list_unknown_children({*self.running, *self.workers.idle_workers})
+    def _group_orphans(self) -> dict[int | None, set[Orphan]]:
+        """Return the adopted processes by attempt tag, or raise OSError."""
+        children = self._process_table.list_unknown_children({*self.running, *self.workers.idle_workers})
+        orphans: dict[int | None, set[Orphan]] = {}
+        known_tags = {attempt.tag for attempt in self.attempts.values()} if children else set()
+        for pid, proc_pid in children:
+            if pid not in self._orphan_tags:
+                self._orphan_tags[pid] = self._process_table.read_child_tag(proc_pid)
+            if (tag := self._orphan_tags[pid]) not in known_tags:
+                leaders = {attempt.pid: attempt for attempt in self.ending} | self.running
+                with contextlib.suppress(KeyError, ProcessLookupError):
+                    tag = leaders[os.getpgid(pid)].tag  # It has changed its hard limit, but not its group.
+            orphans.setdefault(tag, set()).add(Orphan(pid, proc_pid))
+        return orphans
 
     def _kill_main_process(self, attempt: Attempt, kind: OutcomeKind, proc_pid: int) -> None:
-        """Only after the SIGKILL is it certain whether the process has exited first, and has left filters."""
+        """Only after the SIGKILL is it certain whether the process has exited first, and has left readers."""
         was_exiting = is_exiting(proc_pid)
         send_signal(attempt.pid, signal.SIGKILL)
         if not may_succeed(proc_pid):
             return
         if was_exiting or not is_killed(proc_pid):
-            attempt.filter_wait = FilterWait(is_failed_rank=False, unreaped_pid=attempt.pid)
-            self._end_filter_wait(attempt, kind, (attempt.pid, proc_pid))
+            self._end_leftover_wait(attempt, kind, Orphan(attempt.pid, proc_pid))
         else:  # Before Linux 5.17, /proc shows exit status 0 until a killed process has ended.
             attempt.signal_kind = attempt.signal_kind or kind
 
-    def _end_filter_wait(self, attempt: Attempt, kind: OutcomeKind, *unreaped: tuple[int, int]) -> None:
-        """A filter that is cut short may leave a truncated result, so the attempt is no success."""
-        if attempt.filter_wait is None:
+    def _end_leftover_wait(self, attempt: Attempt, kind: OutcomeKind, *unreaped: Orphan) -> None:
+        """A reader that is cut short may leave a truncated result, so the attempt is no success."""
+        wait = attempt.leftover_wait = attempt.leftover_wait or LeftoverWait(attempt.pid)
+        if wait.is_ended:
             return
-        for _ in range(2):  # The second listing has the children of a process that exited during the first.
-            if not self._await_filters(attempt, [*self._list_orphans(), *unreaped], may_kill=False):
-                return
-            if attempt.filter_wait.has_filter:
-                break
-        attempt.filter_wait.end_wait()
-        if not attempt.exit_code and attempt.filter_wait.error:
+        try:
+            for _ in range(2):  # The second listing has the children of a process that exited in the first.
+                wait.end_wait([*unreaped, *self._group_orphans().get(attempt.tag, ())])
+        except OSError as error:
+            wait.handle_error(error, is_final=True)
+        if not attempt.exit_code and wait.has_killed_reader:
             attempt.signal_kind = attempt.signal_kind or kind
 
-    def _await_filters(
-        self, attempt: Attempt, orphans: list[tuple[int, int]], *, may_kill: bool = True
-    ) -> bool:
-        """Return whether `attempt`, which has no main process any more, still waits for its filters."""
-        if attempt.filter_wait is None or attempt.filter_wait.is_ended:
+    def _await_leftovers(self, attempt: Attempt, orphans: dict[int | None, set[Orphan]]) -> bool:
+        """Return whether `attempt`, which has no main process any more, still waits for its other ones."""
+        if attempt.leftover_wait is None and attempt.is_exit_own and attempt.tag in orphans:
+            attempt.leftover_wait = LeftoverWait(
+                attempt.pid,
+                is_failed_rank=attempt.start.limits is None and attempt.exit_code != 0,
+                is_signalled=attempt.signal_kind is not None,
+            )
+        if (wait := attempt.leftover_wait) is None or wait.is_ended:
             return False
-        own_orphans = [
-            orphan for orphan in orphans if self._process_table.get_attempt_tag(orphan[1]) == attempt.tag
-        ]
-        attempt.filter_wait.check_orphans(own_orphans, may_kill=may_kill)
-        if attempt.filter_wait.is_ended and own_orphans:
+        try:
+            wait.check_orphans(orphans.get(attempt.tag, set()))
+        except OSError as error:
+            wait.handle_error(error)
+        if not wait.is_ended:
+            self._release_slots(attempt)
+        elif attempt.tag in orphans:
             send_signal(-attempt.pid, signal.SIGKILL)  # Its process group.
-        return not attempt.filter_wait.is_ended
+        return not wait.is_ended
 
-    def _kill_orphans(self, orphans: list[tuple[int, int]], spared_tags: set[int]) -> set[int | None]:
+    def _release_slots(self, attempt: Attempt) -> None:
+        if attempt.start.queue_id and not attempt.are_slots_released and not attempt.signal_kind:
+            max_count = min(_MAX_RELEASED_COUNT, get_descriptor_limit() // _DESCRIPTORS_PER_RELEASE)
+            if sum(each.are_slots_released for each in self.ending) < max_count:
+                attempt.are_slots_released = True
+                self._channel.enqueue(MainProcessExited(attempt.start.attempt_id))
+
+    def _kill_orphans(self, orphans: dict[int | None, set[Orphan]], spared_tags: set[int]) -> set[int | None]:
         """Kill each adopted process that has none of `spared_tags`, and return their attempt tags.
 
         Every descendant of an ended attempt is such a process or descends from one. Killing one makes its
         children ours, and its SIGCHLD brings the next pass.
         """
-        orphan_tags: set[int | None] = set()
-        known_tags = {attempt.tag for attempt in self.attempts.values()}
-        for pid, proc_pid in orphans:
-            tag = self._process_table.get_attempt_tag(proc_pid)
-            if tag not in known_tags and (leader := self.running.get(os.getpgid(pid))) is not None:
-                tag = leader.tag  # It has changed its hard limit too, but not its process group.
-            if tag not in spared_tags:
-                orphan_tags.add(tag)
-                send_signal(pid, signal.SIGKILL)
+        orphan_tags = orphans.keys() - spared_tags
+        for tag in orphan_tags:
+            for orphan in orphans[tag]:
+                send_signal(orphan.pid, signal.SIGKILL)
         return orphan_tags
 
     def _detach_worker(self, attempt: Attempt) -> None:

@@ -181,7 +181,7 @@ class TeardownManager:
         tasks = [child.exited for child, size in self._collapses.values() if size >= _MIN_AWAITED_BYTES]
         # Another notice announces a checkpoint, and a tool such as CRIU cannot attach to a tracee.
         is_fatal = isinstance(command, CloseContainment) or (
-            command.signal_number == signal.SIGTERM and command.target == "all"
+            command.signal_number == signal.SIGTERM and command.target in ("auto", "all")
         )
         if (
             is_fatal

@@ -9,11 +9,10 @@ from msgspec import Struct
 
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.inheritance import Inheritance, unpack_variables
+from nodelease.protocol.message import POOL_VARIABLE as POOL_VARIABLE
 from nodelease.protocol.message import Command
 from nodelease.protocol.tasks import TaskSpec, TaskState
 from nodelease.result_directories import get_submitted_command
-
-POOL_VARIABLE = "NODELEASE_WORKER_POOL"  # Its value is the pool's id. It marks a task as a worker.
 
 # An admitted task is reported as queued.
 Phase = TaskState | Literal["admitted"]

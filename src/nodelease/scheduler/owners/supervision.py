@@ -120,6 +120,9 @@ def _record_errors(ledger: Ledger, run: Run, node: Node, index: int, report: Nod
     _record_log_size(run, index, report)
     if report.output_error:
         run.record.output_errors[index] = report.output_error
+    if report.kill_reason:
+        run.record.kill_reasons.setdefault(report.kill_reason, set()).add(index)
+    run.record.is_interrupted |= report.is_interrupted
     if description := report.failure[:MAX_FAILURE_LENGTH]:
         _record_failure(
             ledger, run, RankFailure(ledger.now_s, description, None, _get_agent_time(ledger, node))
@@ -144,6 +147,7 @@ def apply_stop_report(ledger: Ledger, node: Node, report: NodeReport, heard_time
         is_own_command = report.command_epoch == record.epoch
     else:  # Before the rank's start, the exit code in a report may be that of the node's previous command.
         is_own_command = record.rank_states[index] == "running"
+    record.is_interrupted |= is_own_command and report.is_interrupted  # The node may have run only steps.
     if report.exit_code is not None and is_own_command:
         record.exit_codes[index] = report.exit_code
         _record_errors(ledger, run, node, index, report)

@@ -1,0 +1,38 @@
+# What happens to the processes that a command leaves
+
+**Problem.** A shell waits neither for `exec > >(tee log)` nor for a monitor in the background. The first holds output, and the
+second never ends. 0.4.0 killed both at once, and 19 of 20 successful tasks had no output. 0.5.0 told them apart by their
+descriptors, their command lines and how often a pipeline repeated. Six known issues remained: a reader that had closed its
+named pipe was killed silently, and a loop with a timestamp in its arguments failed its task.
+
+No observation of finite length tells `(sleep 60; write result) &` from a monitor, so the rule is now a fixed one that a user
+can predict. Four were run against 10 scripts:
+
+| Rule | Silent losses | Monitors |
+| --- | --- | --- |
+| Kill at once, as Slurm and systemd do | 7 | Succeed |
+| Wait for the end of the output, as HyperQueue does | 1, a filter after `exec >log 2>&1` | Fail |
+| Wait, then fail | 0 | Fail |
+| **Wait 10 s, kill all but the readers of pipes, and fail only if one of those outlasts 2 s more** | 1, long work without `wait`, which the `reason` names | Succeed, 10 s late |
+
+Failing every script with a monitor would break more than it saves. A prototype of the chosen rule passed 12 of 14
+reproductions. The other two are `echo commands | sh &` and `python - <<EOF &`, which equal a slow `sort` and end with exit
+code 74. `while read ...; done < <(tail -f log) &` now does too.
+
+| Choice | Reason |
+| --- | --- |
+| The wait holds no slot | Every monitor now costs 10 s. The agent announces the free slots with the message that it has for slow saves, so pilots of 0.5.0 understand it. GPUs stay reserved, because a leftover may use them |
+| A process outside the group is killed at once | It has declared itself a daemon. A step's is not killed before the run ends, because MPI launchers start their daemons that way |
+| Only orphans are killed | If the child of `(timeout 5 gzip part; mv part out) &` died first, its parent would publish a partial file |
+| A reader's descendants are spared with it | Killing `tail -f` would let that monitor succeed, but killing the `gzip` of a filter would let the filter exit with a truncated file |
+| A process stays a reader once it was seen as one | Otherwise a reclaim would kill a `sort` that has closed its input, and the task would succeed. The group's descriptors are read only at the exit and from the timeout on, so that a loop's brief `read <<<` rarely counts |
+| After a notice, only readers are awaited | The attempt is repeated anyway, and the handoff should not wait for a monitor |
+
+**An inspection that fails.** Under a hard limit of 1,024 descriptors and 256 slots, 106 to 175 of 512 `sleep 3` tasks failed
+with exit code 74 in 0.5.0, because a check after the exit could not open a file. The opposite error existed too: an unreadable
+/proc file counted as a process that had gone, so a filter was killed and its task succeeded. The init now keeps 16 descriptors
+free, and refuses a start instead, which uses no retry. An inspection that still fails kills nothing and is repeated. If it
+never works, or a reclaim comes first, the processes count as readers. Refusing to start an agent with too low a limit was
+rejected, because 0.4.0 ran such nodes.
+
+**Tests.** `tests/agent/test_leftovers.py`, `tests/agent/test_descriptor_limit.py` and `tests/cluster/test_warnings.py`.

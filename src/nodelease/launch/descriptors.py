@@ -1,0 +1,52 @@
+"""The pipes that another process holds, as /proc shows them."""
+
+import errno
+import os
+import stat
+from typing import NamedTuple
+
+from nodelease.linux import read_file_identity
+
+GONE_ERRORS = (FileNotFoundError, ProcessLookupError)  # The process has exited, or has closed a descriptor.
+
+
+class PipeEnd(NamedTuple):
+    descriptor: int
+    name: str  # "pipe:[INODE]", or the path of a named pipe.
+    is_readable: bool
+    is_writable: bool
+
+    @property
+    def is_named(self) -> bool:
+        return not self.name.startswith("pipe:")
+
+
+def list_pipe_ends(proc_pid: int) -> list[PipeEnd]:
+    """Raise OSError if the process exists and cannot be inspected."""
+    try:
+        descriptors = os.listdir(f"/proc/{proc_pid}/fd")
+    except GONE_ERRORS:
+        return []
+    ends = []
+    for descriptor in descriptors:
+        try:
+            name = os.readlink(path := f"/proc/{proc_pid}/fd/{descriptor}")
+            if name.startswith("pipe:") or (name.startswith("/") and _is_named_pipe(path)):
+                mode = os.lstat(path).st_mode  # The link has the descriptor's access mode.
+                is_readable, is_writable = bool(mode & stat.S_IRUSR), bool(mode & stat.S_IWUSR)
+                ends.append(PipeEnd(int(descriptor), name, is_readable, is_writable))
+        except GONE_ERRORS:
+            continue
+    return ends
+
+
+def _is_named_pipe(path: str) -> bool:
+    """Unlike `os.stat`, this does not wait for the server of a file system."""
+    try:
+        identity = read_file_identity(descriptor := os.open(path, os.O_PATH))
+    except OSError as error:
+        if error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):
+            raise
+        return False  # Such as a stale file of NFS.
+    os.close(descriptor)
+    return identity is not None and identity.file_type == stat.S_IFIFO

@@ -1,0 +1,206 @@
+"""Ends the processes that a command has left when its main process exits.
+
+Those in its process group get `GROUP_TIMEOUT_S` to finish. *Readers* of a pipe, such as the `tee` of
+`exec > >(tee log)`, may hold output of the command. They get `READER_TIMEOUT_S` more, in which they see the
+end of their input, and only the kill of a reader fails the command. See journal/leftover-processes.md.
+
+Only *orphans* are killed, so a process is never killed before its parent, which could act on that.
+"""
+
+import contextlib
+import os
+import signal
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from nodelease.launch.descriptors import GONE_ERRORS, list_pipe_ends
+from nodelease.linux import PF_FORKNOEXEC, STAT_FLAGS, get_status_field, read_process_stat
+from nodelease.protocol.clock import read_clock_s
+
+GROUP_TIMEOUT_S = 10.0
+READER_TIMEOUT_S = 2.0
+FAILED_RANK_READER_TIMEOUT_S = 0.5  # The other ranks must end within 2 s of the failure.
+KILLED_READER_ERROR = (
+    "a process that read from a pipe was still running after the command's end, and was killed"
+)
+UNFINISHED_READER_ERROR = (
+    "a process that read from a pipe was killed after the command's end, so its files may be incomplete; "
+    "make the command wait for it or kill it"
+)
+
+_MIN_CHECK_INTERVAL_S, _MAX_CHECK_INTERVAL_S = 0.005, 0.25
+_MAX_NAME_COUNT = 4
+_PF_EXITING, _PF_SIGNALED = 0x4, 0x400
+_STAT_STATE, _STAT_PENDING_SIGNALS = 0, 28
+
+
+class Orphan(NamedTuple):
+    pid: int
+    proc_pid: int  # As /proc shows it.
+
+
+class LeftoverWait:
+    """`input_pipe` is the command's own standard input as /proc names it, which makes no process a reader.
+
+    The methods that take orphans raise OSError if /proc cannot be read. The caller then repeats the call, or
+    calls `handle_error`.
+    """
+
+    def __init__(
+        self, group_id: int, *, is_failed_rank: bool = False, is_signalled: bool = False, input_pipe: str = ""
+    ) -> None:
+        self.is_ended = False  # The caller then kills whatever remains.
+        self.has_killed_reader = False
+        self.check_at_s = self._started_at_s = read_clock_s()
+        self._group_id, self._input_pipe = group_id, input_pipe
+        self._group_end_s = self._started_at_s + (0.0 if is_failed_rank or is_signalled else GROUP_TIMEOUT_S)
+        self._reader_timeout_s = GROUP_TIMEOUT_S if is_signalled else READER_TIMEOUT_S
+        if is_failed_rank:
+            self._reader_timeout_s = FAILED_RANK_READER_TIMEOUT_S
+        self._reader_end_s: float | None = None  # It counts from the first check after `_group_end_s`.
+        self._checked_orphans: set[Orphan] | None = None
+        self._readers: set[int] = set()  # Pids in /proc. One that closes its input stays a reader.
+        self._killed_names: set[str] = set()
+        self._inspection_error = ""
+
+    @property
+    def reason(self) -> str:
+        if self._inspection_error:
+            return f"background processes were killed without an inspection: {self._inspection_error}"
+        names = ", ".join(map(repr, sorted(self._killed_names)[:_MAX_NAME_COUNT]))
+        return names and f"background processes were killed after its exit: {names}"
+
+    def check_orphans(self, orphans: set[Orphan]) -> None:
+        """Call it at `check_at_s`, and whenever a process may have exited."""
+        now_s = read_clock_s()
+        if orphans == self._checked_orphans and now_s < self.check_at_s:
+            return
+        if not orphans or (self._reader_end_s is not None and now_s >= self._reader_end_s):
+            self.end_wait(orphans)
+            return
+        if self._checked_orphans is None:
+            for orphan in orphans:
+                self._has_reader(orphan.proc_pid)
+        for orphan in orphans:
+            if now_s >= self._group_end_s:
+                is_spared = self._is_reader(orphan.proc_pid)
+            else:
+                is_spared = _get_group_id(orphan.pid) == self._group_id or self._has_reader(orphan.proc_pid)
+            if not is_spared:
+                self._record_name(orphan.proc_pid)
+                with contextlib.suppress(OSError):
+                    os.kill(orphan.pid, signal.SIGKILL)
+        self._checked_orphans = orphans
+        self._schedule_check(now_s)
+
+    def end_wait(self, orphans: Iterable[Orphan]) -> None:
+        for orphan in orphans:
+            self.has_killed_reader |= self._has_reader(orphan.proc_pid)
+            self._record_name(orphan.proc_pid)
+        self.is_ended = True
+
+    def handle_error(self, error: OSError, *, is_final: bool = False) -> None:
+        """Nothing is killed while the inspection fails. At the end, any process may be a reader."""
+        now_s = read_clock_s()
+        if is_final or (self._reader_end_s is not None and now_s >= self._reader_end_s):
+            self.is_ended = self.has_killed_reader = True
+            self._inspection_error = error.strerror or str(error)
+        self._schedule_check(now_s)
+
+    def _schedule_check(self, now_s: float) -> None:
+        if self._reader_end_s is None and now_s >= self._group_end_s:
+            self._started_at_s, self._reader_end_s = now_s, now_s + self._reader_timeout_s
+        interval_s = min(max((now_s - self._started_at_s) / 4, _MIN_CHECK_INTERVAL_S), _MAX_CHECK_INTERVAL_S)
+        self.check_at_s = min(now_s + interval_s, self._reader_end_s or self._group_end_s)
+
+    def _record_name(self, proc_pid: int) -> None:
+        name, fields = _read_stat(proc_pid)
+        if not _is_exiting(fields):
+            self._killed_names.add(name)
+
+    def _has_reader(self, proc_pid: int) -> bool:
+        """Examine the process and each of its descendants."""
+        return sum(map(self._is_reader, _iterate_tree(proc_pid))) > 0
+
+    def _is_reader(self, proc_pid: int) -> bool:
+        """Daemons hold many anonymous pipes, so one of those counts only as the standard input."""
+        _, fields = _read_stat(proc_pid)
+        if _is_exiting(fields):
+            return False
+        if proc_pid in self._readers:
+            return True
+        try:
+            ends = [end for end in list_pipe_ends(proc_pid) if not end.is_writable]
+        except PermissionError:  # A program such as `sudo` or `ssh-agent`, or one that has just exited.
+            group_ids = get_status_field(_read_file(f"{proc_pid}/status"), b"NSpgid")
+            return group_ids[-1:] == [b"%d" % self._group_id] and not _is_exiting(_read_stat(proc_pid)[1])
+        ends = [end for end in ends if end.name != self._input_pipe]
+        if any(end.descriptor == 0 or end.is_named for end in ends):
+            self._readers.add(proc_pid)
+            return True
+        # A shell's child holds its input on another descriptor until it has had a core.
+        return bool(ends and fields[_STAT_STATE] in (b"R", b"D") and int(fields[STAT_FLAGS]) & PF_FORKNOEXEC)
+
+
+def list_group_orphans(group_id: int) -> set[Orphan]:
+    """Return each member of the process group whose parent is no member."""
+    depth = len(get_status_field(_read_file("self/status"), b"NSpid"))
+    namespace, members = os.readlink("/proc/self/ns/pid"), {}
+    for name in filter(str.isdecimal, os.listdir("/proc")):
+        status = _read_file(f"{name}/status")
+        pids, group_ids, parents = (get_status_field(status, key) for key in (b"NSpid", b"NSpgid", b"PPid"))
+        if group_ids[depth - 1 : depth] == [b"%d" % group_id]:
+            with contextlib.suppress(*GONE_ERRORS, PermissionError):  # /proc may be an outer namespace's.
+                if depth == 1 or os.readlink(f"/proc/{name}/ns/pid") == namespace:
+                    members[int(name)] = (int(pids[depth - 1]), int(parents[0]))
+    return {Orphan(pid, proc_pid) for proc_pid, (pid, parent) in members.items() if parent not in members}
+
+
+def is_exiting(proc_pid: int) -> bool:
+    """Its children become orphans only afterwards."""
+    return _is_exiting(read_process_stat(str(proc_pid)))
+
+
+def is_killed(proc_pid: int) -> bool:
+    """Return whether a signal, or the exit of another thread, is ending the process's first thread."""
+    return bool(fields := read_process_stat(str(proc_pid))) and _has_fatal_signal(fields)
+
+
+def _is_exiting(fields: list[bytes]) -> bool:
+    return not fields or bool(int(fields[STAT_FLAGS]) & _PF_EXITING) or _has_fatal_signal(fields)
+
+
+def _has_fatal_signal(fields: list[bytes]) -> bool:
+    is_pending = int(fields[_STAT_PENDING_SIGNALS]) >> (signal.SIGKILL - 1) & 1
+    return bool(is_pending or int(fields[STAT_FLAGS]) & _PF_SIGNALED)
+
+
+def _get_group_id(pid: int) -> int:
+    with contextlib.suppress(ProcessLookupError):
+        return os.getpgid(pid)
+    return 0
+
+
+def _iterate_tree(proc_pid: int) -> Iterator[int]:
+    yield proc_pid
+    parents = [proc_pid]
+    while parents:
+        parent = parents.pop()
+        with contextlib.suppress(*GONE_ERRORS):
+            for thread_id in os.listdir(f"/proc/{parent}/task"):
+                children = list(map(int, _read_file(f"{parent}/task/{thread_id}/children").split()))
+                parents += children
+                yield from children
+
+
+def _read_stat(proc_pid: int) -> tuple[str, list[bytes]]:
+    """Return the process's name, and the fields after it."""
+    head, _, tail = _read_file(f"{proc_pid}/stat").rpartition(b")")
+    return head.partition(b"(")[2].decode(errors="replace"), tail.split()
+
+
+def _read_file(path: str) -> bytes:
+    """Unlike `read_proc_file`, it does not take a lack of descriptors or memory for a process's exit."""
+    with contextlib.suppress(*GONE_ERRORS), open(f"/proc/{path}", "rb", buffering=0) as file:
+        return file.readall()
+    return b""

@@ -1,0 +1,50 @@
+"""The result of a run whose walltime's warning has reached other processes than its main ones."""
+
+import msgspec
+import pytest
+
+from nodelease.protocol.resources import Job
+from tests.scheduler import test_supervision
+
+cluster = test_supervision.cluster
+
+
+def send_report(cluster, name, **fields):
+    report = msgspec.structs.replace(cluster.agents[name].build_report(cluster.now_s), **fields)
+    cluster.scheduler.handle_agent_message(name, report, cluster.now_s)
+    cluster.advance_time(0)
+
+
+@pytest.mark.parametrize(("exit_code", "expected_state"), [(0, "interrupted"), (3, "failed")])
+def test_one_interrupted_rank_decides_the_state_also_after_an_election(cluster, exit_code, expected_state):
+    run_id, nodes = cluster.start_run("job", 2)
+    send_report(cluster, nodes[0], exit_code=0, is_interrupted=True, kill_reason="killed")
+    cluster.run_for(1)
+    cluster.elect_leader()
+    cluster.report_fields(nodes[1], exit_code=exit_code)
+    body = msgspec.json.encode(cluster.get_run(run_id))
+    assert msgspec.json.decode(body)["state"] == "failed"  # A client of 0.5.0 knows no other state for it.
+    job = msgspec.json.decode(body, type=Job)
+    assert job.state == expected_state
+    assert [(rank.exit_code, rank.reason) for rank in job.ranks] == [(0, "killed"), (exit_code, None)]
+    assert expected_state in [event.kind for event in cluster.scheduler.ledger.events]
+
+
+def test_node_that_has_run_only_steps_reports_the_interruption_with_its_proof(cluster):
+    run_id, nodes = cluster.start_run("job", 2, is_once=True)
+    cluster.agents[nodes[1]].is_muted = True
+    cluster.report_fields(nodes[0], exit_code=0)
+    epoch = cluster.scheduler.ledger.nodes[nodes[1]].state.epoch
+    send_report(cluster, nodes[1], epoch=epoch, state="clean", is_interrupted=True)
+    cluster.run_for(1)
+    assert cluster.get_run(run_id).is_interrupted
+
+
+def test_restart_forgets_the_interruption(cluster):
+    run_id, [name] = cluster.start_run("job", 1, restarts=1)
+    send_report(cluster, name, is_interrupted=True)
+    cluster.agents[name].is_muted = True
+    cluster.run_for(test_supervision.TIMEOUTS.node_timeout_s + 3)
+    assert cluster.get_run(run_id).restart_count == 1
+    cluster.report_fields(cluster.get_run(run_id).nodes[0], exit_code=0)
+    assert cluster.get_run(run_id).state == "succeeded"
