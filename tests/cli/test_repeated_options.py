@@ -5,6 +5,7 @@ import typer
 from typer.core import TyperCommand, TyperOption
 
 from nodelease.cli.main import _NOUNS_WITHOUT_VERBS, NOUNS, import_application, run_command
+from tests.documentation import ROOT
 
 
 @pytest.fixture
@@ -25,10 +26,9 @@ def iterate_options(noun):
 def test_second_value_of_an_option_is_refused(noun, invocations, run_json):
     for words, option in iterate_options(noun):
         flag = option.opts[0]
-        if option.multiple or (option.is_flag and not option.secondary_opts):
+        if option.multiple or option.is_flag:
             continue
-        arguments = [flag, option.secondary_opts[0]] if option.is_flag else [flag, "1", f"{flag}=2"]
-        message = run_json(*words, *arguments, exit_code=2)["message"]
+        message = run_json(*words, flag, "1", f"{flag}=2", exit_code=2)["message"]
         assert message.startswith(flag) and "has more than one value" in message
     assert invocations == []
 
@@ -43,3 +43,10 @@ def test_repetition_that_drops_no_value_is_accepted(invocations):
     assert run_command(["exec", *options, "--", "echo", "--node", "b"]) == 0
     [parameters] = invocations
     assert (parameters["node"], list(parameters["environment"])) == ("a", ["A=1", "B=2"])
+
+
+def test_negated_flags_override_those_of_the_agent_unit(invocations):
+    line = (ROOT / "deploy/nodelease-agent.service").read_text().partition("ExecStart=")[2].splitlines()[0]
+    arguments = line.replace("$NODELEASE_AGENT_OPTIONS", "--no-dedicated --no-cgroups").split()[1:]
+    assert run_command(arguments) == 0
+    assert (invocations[0]["is_dedicated"], invocations[0]["uses_cgroups"]) == (False, False)

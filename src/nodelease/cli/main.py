@@ -142,16 +142,21 @@ def _dispatch_command(arguments: list[str]) -> int:
 
 
 def _parse_arguments(parse: Callable[[Any, list[str]], list[str]], context: Any, arguments: list[str]) -> Any:
-    """Refuse different values of an option that is not repeatable. Typer would keep only the last."""
-    options = [each for each in context.command.params if isinstance(each, TyperOption) and not each.multiple]
+    """Refuse different values of an option that is not repeatable. Typer would keep only the last.
+
+    A flag has no value: `--no-cgroups` exists to override an earlier `--cgroups`.
+    """
+    options = [each for each in context.command.params if isinstance(each, TyperOption)]
+    options = [option for option in options if not (option.multiple or option.is_flag)]
     for option in options:
         option.multiple = True
     values_by_name = context.command.make_parser(context).parse_args(list(arguments))[0]
     for option in options:
         option.multiple = False
         if len(values := list(dict.fromkeys(values_by_name.get(option.name, ())))) > 1:
-            flags = "/".join([max(option.opts, key=len), *option.secondary_opts])
-            raise InvalidInputError(f"{flags} has more than one value: {values}; it is not repeatable")
+            raise InvalidInputError(
+                f"{option.opts[0]} has more than one value: {values}; it is not repeatable"
+            )
     return parse(context, arguments)
 
 
