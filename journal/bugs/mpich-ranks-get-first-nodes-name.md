@@ -12,11 +12,13 @@ precedence. It reads them from `/proc` and starts no shell, because `/bin/sh` dr
 `nodelease-rsh` changes `PYTHONPATH`.
 
 **Cost.** `-genvnone` and `-genvlist` withhold nothing. A script that replaces the launcher or
-`HYDRA_LAUNCHER_EXTRA_ARGS` must unset that variable and `HYDRA_ENV` first. An explicit `-genvall` still copies the
-first node's values, as it asks.
+`HYDRA_LAUNCHER_EXTRA_ARGS` must unset that variable and `HYDRA_ENV` first.
 
-**Test.** `test_ranks_of_hydra_get_their_node_and_the_variables_of_the_script` in `tests/launch/test_steps.py`,
-`tests/reproductions/scheduler/mpich_ranks_get_first_nodes_name.py`.
+**Second fix.** `-genvall` still copied the values, and it is Intel MPI's default. That launcher ignores `HYDRA_ENV=none`
+and `I_MPI_HYDRA_ENV=none`. Its option `-genvnone` works, but only the user can pass an option. So a `--once` command no longer
+has the two variables, and there is nothing to copy. The first node's ranks are children of `mpirun`, and lose them too.
+`HYDRA_LAUNCHER_AUTOFORK=0` sends MPICH's through the remote shell, which sets them. Under Open MPI and Intel MPI they are unset
+there, but never another node's.
 
-**Open.** Intel MPI's `mpirun` has the same bug. It ignores `HYDRA_ENV=none` and `I_MPI_HYDRA_ENV=none`. Its option
-`-genvnone` with `I_MPI_HYDRA_BOOTSTRAP_EXEC_EXTRA_ARGS=--export-all` works, but only the user can pass an option.
+**Tests.** In `tests/launch/test_steps.py`: `test_ranks_of_hydra_get_their_node_and_the_variables_of_the_script` and
+`test_no_rank_of_mpirun_gets_another_nodes_name`.

@@ -121,3 +121,9 @@ def test_hook_on_a_hung_mount_times_out_without_blocking_the_event_loop(tmp_path
         finally:
             resume_timer.cancel()
     assert result == (True, ["hook 'clean' exceeded timeout_s=0.2"], False)
+
+
+def test_hook_gets_the_agents_exported_functions(monkeypatch):
+    monkeypatch.setenv("BASH_FUNC_module%%", "() { true\n}")
+    hook, failures = Hook(name="clean", command=("bash", "-c", "module load gpu")), []
+    assert asyncio.run(HookRunner([], "node1", 2**41).run_hook(hook, {}, failures.append)), failures

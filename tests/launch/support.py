@@ -45,9 +45,7 @@ class Installation:
 def describe_prefix(prefix):
     library_directory = prefix / "lib"
     options = [f"-I{prefix}/include", f"-Wl,-rpath,{library_directory}", "-Wl,--allow-shlib-undefined"]
-    environment = {
-        "MPI_HOME": str(prefix)
-    }  # A directory under /tmp is reachable only if the command names it.
+    environment = {"MPI_HOME": str(prefix)}
     library_name, launcher_name = "libmpi.so", "mpirun"
     if not (prefix / "include/mpi.h").exists():  # `impi-rt` has no header, and MPICH's binary interface.
         library_name, launcher_name = "libmpi.so.12", "mpiexec.hydra"

@@ -67,7 +67,7 @@ def test_protected_output_of_a_killed_attempt_is_writable_for_the_next(client, t
         'rule scan:\n    output: protected("a b.txt")\n    shell: "touch {output:q}"'
     )
     assert subprocess.run(COMMAND).returncode == 0
-    prefix = client.get_task("peers", 1).spec.command[2].partition("; ")[0]
+    prefix = client.get_task("peers", 1).spec.command[-1].partition("; ")[0]
     assert not (tmp_path / "a b.txt").stat().st_mode & 0o200
     subprocess.run(["env", "NODELEASE_ATTEMPT=2", "sh", "-c", prefix], check=True)
     assert (tmp_path / "a b.txt").stat().st_mode & 0o200

@@ -246,3 +246,11 @@ def test_sigkill_in_a_running_job_is_the_result_of_its_task(tmp_path):
     assert [attempt["outcome"] for attempt in json.loads((tmp_path / "task").read_text())["attempts"]] == [
         "exited"
     ]
+
+
+def test_task_reads_what_the_batch_script_has_staged(tmp_path):
+    script = 'staged=$(mktemp -p /dev/shm); trap "rm $staged" EXIT; echo frames > $staged\n'
+    script += 'echo "cat $staged > result" > task.sh\n'
+    script += START_PILOT + "nodelease task submit --pilot work --wait -- sh task.sh"
+    assert wait_for_job(tmp_path, submit_job(tmp_path, "n1", script))[:2] == ("COMPLETED", 0)
+    assert (tmp_path / "result").read_text() == "frames\n"

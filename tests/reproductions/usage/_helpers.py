@@ -1,9 +1,7 @@
 """What the reproductions of plain command-line use share."""
 
-import contextlib
 import json
 import os
-import shutil
 import subprocess
 import sys
 from importlib import metadata
@@ -41,17 +39,6 @@ def run_task(*arguments, **options):
         for flags in ((), ("--stderr",))
     )
     return TaskOutcome(task["state"], stdout, stderr)
-
-
-@contextlib.contextmanager
-def reserve_tmp_prefix():
-    """Yield a unique path prefix directly under /tmp, and delete the entries with that prefix afterwards."""
-    name = f"nodelease-reproduction-{os.urandom(6).hex()}"
-    try:
-        yield f"/tmp/{name}"
-    finally:
-        for path in Path("/tmp").glob(f"{name}*"):
-            shutil.rmtree(path) if path.is_dir() and not path.is_symlink() else path.unlink()
 
 
 def find_example(name):
