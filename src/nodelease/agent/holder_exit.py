@@ -12,6 +12,7 @@ from nodelease.protocol.node import Holder, Revoke
 
 CONFIRMATION_TIMEOUT_S = 5.0  # The spool ends with the job, so a stopping agent waits for its pilots.
 EXIT_TIMEOUT_S = 7.0  # From the leave time until the kernel kills the agent, and with it every task.
+HOLDER_DIRECTORY_NAME = "holders"  # In `output_directory`: the log and the former owner of each node.
 NOTICE_SIGNAL = signal.SIGUSR1
 _POLL_INTERVAL_S = 0.02
 

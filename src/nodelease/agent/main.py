@@ -20,8 +20,9 @@ from nodelease.agent.containment.namespaces import NamespaceSettings, VirtualHos
 from nodelease.agent.containment.private_directories import DirectoryStorage
 from nodelease.agent.containment.private_paths import PrivatePaths
 from nodelease.agent.containment.settings import ContainmentSettings
+from nodelease.agent.former_owner import FormerOwnerFile, SharedFormerOwnerFile
 from nodelease.agent.gpus import select_device_variables, select_gpu_devices
-from nodelease.agent.holder_exit import HolderExit, HolderOptions
+from nodelease.agent.holder_exit import HOLDER_DIRECTORY_NAME, HolderExit, HolderOptions
 from nodelease.agent.launcher import LaunchListeners
 from nodelease.agent.logins import LoginGuard
 from nodelease.agent.process_tags import compute_daemon_tag
@@ -146,6 +147,13 @@ def _create_cgroups(config: SiteConfig, options: AgentOptions) -> CgroupTree | N
     return None
 
 
+def _open_former_owner_file(config: SiteConfig, options: AgentOptions) -> FormerOwnerFile:
+    if options.holder is None:
+        return FormerOwnerFile(options.run_directory / "former-owner")
+    directory = Path(config.output_directory, HOLDER_DIRECTORY_NAME).absolute()
+    return SharedFormerOwnerFile(directory / f"{options.name}.former-owner")
+
+
 async def _serve_node(config: SiteConfig, options: AgentOptions, sentinel: Sentinel | None) -> None:
     identity = Identity("agent", options.name)
     server_context = create_context(config.tls_directory, identity, is_server=True)
@@ -202,6 +210,7 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, sentinel: Senti
             sentinel=sentinel,
             holder_exit=holder_exit,
             hooks=config.hook,
+            former_owner_file=_open_former_owner_file(config, options) if config.hook else None,
             health_hooks=config.health_hook,
             logins=LoginGuard(config.node) if options.is_dedicated else None,
         )

@@ -97,6 +97,7 @@ class AgentService:
         hooks: tuple[Hook, ...] = (),
         health_hooks: tuple[HealthHook, ...] = (),
         logins: LoginGuard | None = None,
+        former_owner_file: FormerOwnerFile | None = None,
     ) -> None:
         self._sentinel, self._holder_exit = sentinel, holder_exit
         boot_id = secrets.token_hex(16)
@@ -128,7 +129,7 @@ class AgentService:
             self._request_report,
         )
         self._hook_runner = HookRunner(hooks, name, settings.daemon_tag)
-        self._former_owner_file = FormerOwnerFile(self._spool.run_directory) if hooks else None
+        self._former_owner_file = former_owner_file
         self._logins = logins
         self._health = HealthMonitor(health_hooks, self._hook_runner, self._request_report)
         self._health_task: asyncio.Task[None] | None = None
@@ -495,11 +496,11 @@ class AgentService:
 
     def _start_hooks(self, request: RunHooks) -> None:
         if self._former_owner_file is not None and not request.former_owner:
-            request = self._former_owner_file.load_request()
+            request = self._former_owner_file.request
 
         def apply_result(error: str | None) -> None:
             if self._former_owner_file is not None and error is None:
-                self._former_owner_file.delete_request()
+                self._former_owner_file.save_request(RunHooks())
             self._apply_effects(self._fence.handle_hook_result(error, read_clock_s()))
 
         async def prepare_node() -> None:

@@ -15,7 +15,7 @@ _READ_BYTES = 2**16
 def require_writable_directory(path: str) -> None:
     """Reject an `output_directory` that no command can write to. A full or hung file system may recover."""
     errors: list[str] = []
-    _start_thread(lambda: errors.append(_find_error(path))).join(_TIMEOUT_S)
+    start_thread(lambda: errors.append(_find_error(path))).join(_TIMEOUT_S)
     if any(errors):
         raise InvalidInputError(f"output_directory={path!r}{errors[0]}")
 
@@ -23,7 +23,7 @@ def require_writable_directory(path: str) -> None:
 def list_real_paths(paths: Sequence[str]) -> list[str]:
     """Resolve the symbolic links in `paths`, up to the first path that hangs."""
     real_paths: list[str] = []
-    _start_thread(lambda: real_paths.extend(map(os.path.realpath, paths))).join(_TIMEOUT_S)
+    start_thread(lambda: real_paths.extend(map(os.path.realpath, paths))).join(_TIMEOUT_S)
     return list(real_paths)
 
 
@@ -51,7 +51,7 @@ def relay_log() -> Iterator[None]:
             os.close(originals.popitem()[1])
 
     os.register_at_fork(after_in_child=close_originals)
-    thread = _start_thread(copy_log)
+    thread = start_thread(copy_log)
     try:
         yield
     finally:
@@ -60,7 +60,7 @@ def relay_log() -> Iterator[None]:
         thread.join(_TIMEOUT_S)
 
 
-def _start_thread(function: Callable[[], None]) -> threading.Thread:
+def start_thread(function: Callable[[], None]) -> threading.Thread:
     """The thread receives no signal, and does not delay the interpreter's exit."""
     thread = threading.Thread(target=function, daemon=True)
     signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())

@@ -20,6 +20,7 @@ from ClusterShell.NodeSet import NodeSet
 from ClusterShell.RangeSet import RangeSet
 
 from nodelease.agent.account import create_base_environment, describe_root_alias
+from nodelease.agent.holder_exit import HOLDER_DIRECTORY_NAME
 from nodelease.config import Pool
 from nodelease.directory_markers import require_mounted_directory
 from nodelease.integrations.slurm.allocation import parse_time_left
@@ -84,7 +85,7 @@ class SlurmSystem:
     def __init__(self, pool: Pool, site_config_path: Path, output_directory: Path) -> None:
         self._pool = pool
         self._site_config_path = site_config_path.absolute()
-        self._log_directory = output_directory / "holders"
+        self._log_directory = output_directory / HOLDER_DIRECTORY_NAME
         self._scripts = ScriptDirectories(output_directory.absolute() / "scripts")
         self._script_reader = ScriptReader()
         self._relabeled_keys: dict[str, str] = {}  # By job id, so that each job is identified once.
