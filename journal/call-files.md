@@ -29,7 +29,8 @@ after 30 s; a plain program would hang.
 
 - The prototype ran the garbage collector before it failed a call, to excuse unreachable files. The collection of an abandoned
   `ZipFile` then corrupted the archive that the call had written at that path, and the call succeeded. Without it the call fails
-  and the archive stays intact, because a worker exits without finalization after a failed call.
+  and the archive stays intact, because a worker exits without finalization after a failed call. The price is that an SQLite connection,
+  which is in a reference cycle, needs an explicit `close`. Calls with matplotlib, pandas, h5py, Zarr, Dask and process pools pass.
 - We expected the interpreter's exit to flush the input of a child. It does not if a daemon thread runs a function of the module
   that holds the pipe: a plain program delivered nothing. So beside a daemon thread that pipe counts as an open file. Counting
   every anonymous pipe would fail each user of `multiprocessing`, whose resource tracker keeps one.

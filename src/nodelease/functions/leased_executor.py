@@ -39,8 +39,8 @@ class LeasedExecutor(Executor):
         with QueueClient(config_path) as client:
             try:
                 _wait_for_abandoned_tasks(client, pilot)
-            except InvalidInputError as error:  # The pilot's release has no leases.
-                _logger.warning("if this process is killed, its calls on pilot %s run on: %s", pilot, error)
+            except InvalidInputError:  # It takes the route for that of a task.
+                _logger.warning("pilot %s runs a release without leases, so calls can outlive a kill", pilot)
         super().__init__(pilot, config_path, **options)
         self._is_ending = threading.Event()
         self._lease_thread = threading.Thread(target=self._hold_lease, name="nodelease-lease", daemon=True)
