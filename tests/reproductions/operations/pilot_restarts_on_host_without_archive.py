@@ -12,6 +12,7 @@ Cause: `apply_service_report` in scheduler/owners/incarnations.py avoided a host
 
 import sys
 from pathlib import Path
+from unittest import mock
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from _helpers import archive_results, call_or_none, start_site
@@ -25,7 +26,8 @@ def check_results(is_mounted):
         Path("empty").mkdir()
         Path("unmounted.toml").write_text(site.config_path.read_text().replace('"archive"', '"empty"'))
         (log_path := site.get_data_directory("service1") / "pilot-tomo.log").unlink(missing_ok=True)
-        site.start_daemon("service1", "--config", site.config_path if is_mounted else "unmounted.toml")
+        with mock.patch.object(site, "config_path", site.config_path if is_mounted else "unmounted.toml"):
+            site.start_daemon("service1")
         wait_until(lambda: read_words(log_path), "the pilot had started on service1", 60)
         site.start_daemon("service2")
         summary = poll_until(lambda: call_or_none(site.client.get_task_summary, "tomo"), 60)
