@@ -102,6 +102,21 @@ def test_ranks_of_a_step_share_the_gpus_of_its_caller(node, selection, expected_
     assert [list_visible_devices(vendor, text) for text in asyncio.run(run_step())] == expected_shares
 
 
+@pytest.mark.parametrize(("default", "expected_devices"), [("3", ["2", "3"]), ("2,3", ["3"])])
+def test_remote_shell_passes_on_only_the_scripts_own_selection(default, expected_devices):
+    """`default` is what the run has set on the caller's node, which may have other devices than this one."""
+
+    async def run_remote_shell():
+        async with open_node(*NODES["nvidia"][:2]) as site:
+            shell = "bash -c '$NODELEASE_RSH --export-all node1 env > output; exit $?'"
+            addresses = {0: f"127.0.0.1:{site.hello.description.launch_port}"}
+            argv = ("sh", "-c", f"{CUDA}=3 NODELEASE_DEFAULT_{CUDA}={default} {shell}")
+            assert (await run_ranks(site, argv, is_once=True, peer_addresses=addresses)).exit_code == 0
+            return (site.work_directory / "output").read_text()
+
+    assert list_visible_devices("nvidia", asyncio.run(run_remote_shell())) == expected_devices
+
+
 @pytest.mark.parametrize(
     "variables",
     [*({CUDA: text} for text in ("", "2", "2,2", "2,-1,3", "NoDevFiles")), {ROCR: ""}, {LEVEL_ZERO: "1"}],
