@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import os
+import shlex
 import shutil
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from nodelease.protocol.attempts import AttemptId, Launch
 from nodelease.protocol.clock import read_clock_s
@@ -55,11 +57,17 @@ def install_unit():
 
 
 @contextlib.asynccontextmanager
-async def open_node(options=""):
+async def open_node(options="", properties="MemoryMax=infinity MemorySwapMax=infinity"):
     async with open_site() as site:
-        options += f" --config {site.config_path} --name node1 --address 127.0.0.1:0 --slots 2"
+        options += " --name node1 --address 127.0.0.1:0 --slots 2"
+        Path("/etc/nodelease/site.toml").write_text(
+            site.config_path.read_text()
+            .replace('"tls"', f'"{site.directory}/tls"')
+            .replace('"output"', f'"{site.directory}/output"')
+        )
         Path("/etc/nodelease/environment").write_text(f"NODELEASE_AGENT_OPTIONS={options}\n")
         shutil.rmtree("/var/lib/nodelease", ignore_errors=True)
+        run_script(f"systemctl set-property --runtime nodelease-agent {properties}")
         run_script("systemctl start --job-mode=ignore-dependencies nodelease-agent")
         try:
             await receive_hello(site)
@@ -100,6 +108,43 @@ def test_memory_limit_ends_the_whole_task_and_spares_its_neighbor():
             await wait_until(lambda: list_cgroups() == ["init", "init"])  # The grant's and the spare's.
             await site.revoke(2)
             await wait_until(lambda: list_cgroups() == ["init"])
+
+    asyncio.run(run_test())
+
+
+async def run_rank(site, epoch, script):
+    command = Command(("sh", "-c", script), str(site.work_directory))
+    rank = RankCommand(
+        command, read_clock_s() + 60, str(site.directory / f"output/{epoch}.log"), node_list="node1"
+    )
+    addresses = {0: f"127.0.0.1:{site.hello.description.launch_port}"}
+    site.send_grant(epoch, queue_id="", rank_command=replace(rank, peer_addresses=addresses))
+    reports = site.scheduler.messages
+    return await wait_until(
+        lambda: next((each for each in reports if getattr(each, "exit_code", None) is not None), None)
+    )
+
+
+@pytest.mark.parametrize("option", ["", "--no-cgroups"])
+def test_pipeline_that_the_oom_killer_has_cut_short_fails(option):
+    script = f"{format_allocation(600)} | sort"
+
+    async def run_test():
+        async with open_node(option, "MemoryMax=500M MemorySwapMax=0") as site:
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, script)
+            outcome = await pilot.receive_outcome(1)
+            assert outcome.exit_code in (-9, 137) and "memory" in outcome.kill_reason
+            pilot.launch(2, "true")
+            assert (await pilot.receive_outcome(2)).exit_code == 0
+            await site.revoke(2)
+            report = await run_rank(site, 3, script)
+            assert report.exit_code == 137 and "memory" in report.kill_reason
+            await site.revoke(4)
+            site.scheduler.messages.clear()
+            step = f"{sys.executable} -m nodelease exec -- sh -c {shlex.quote(script)}; echo $? > code"
+            assert (await run_rank(site, 5, step)).exit_code == 137
+            assert (site.work_directory / "code").read_text() == "137\n"
 
     asyncio.run(run_test())
 

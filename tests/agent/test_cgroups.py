@@ -43,7 +43,7 @@ FailureAction=poweroff-immediate
 [Service]
 Type=oneshot
 WorkingDirectory={ROOT}
-Environment=IS_GUEST=1 PYTEST_DISABLE_PLUGIN_AUTOLOAD=1
+Environment=IS_GUEST=1 PYTEST_DISABLE_PLUGIN_AUTOLOAD=1 "PYTEST_ADDOPTS=-o addopts="
 ExecStart={shlex.quote(sys.executable)} -m pytest -v --color=no --tb=short tests/agent/check_cgroups.py
 ExecStart=echo CHECKS PASSED
 StandardOutput=tty

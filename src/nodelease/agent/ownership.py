@@ -183,9 +183,8 @@ class Ownership:
         """Return whether the init has yet to tell if the command exited before its walltime."""
         if self.end_reason != "end_time" or self.is_revoked or RANK_ATTEMPT_ID not in self.running:
             return False
-        if self.exits_checked_at_s < self.kill_at_s:
-            return now_s < self.end_by_s + MAX_CLOSE_EXTENSION_S
-        return now_s < self.kill_at_s + CLOSE_TIMEOUT_S
+        is_spared = self.exits_checked_at_s < self.kill_at_s and now_s < self.end_by_s + MAX_CLOSE_EXTENSION_S
+        return is_spared or now_s < self.kill_at_s + CLOSE_TIMEOUT_S
 
     def raise_incarnation(self, incarnation: int) -> None:
         if incarnation > self._incarnation:

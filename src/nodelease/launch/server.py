@@ -37,6 +37,7 @@ from nodelease.launch.environment import (
 )
 from nodelease.launch.layout import RunContext, derive_key
 from nodelease.launch.messages import Access, GetAccess, InviteToWorld, JoinWorld, StartStep
+from nodelease.launch.oom_kills import SharedOomKills
 from nodelease.launch.step_processes import INHERITED_DESCRIPTOR_LIMITS, StepProcesses
 from nodelease.launch.world import World
 from nodelease.launch.world_service import WorldService
@@ -68,6 +69,7 @@ class StepServer:
     def __init__(self, context: RunContext, control: socket.socket) -> None:
         self._context, self._control = context, control
         self._account_environment = dict(os.environ)
+        self._oom_kills = SharedOomKills()
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
         self._services: dict[str, WorldService] = {}  # By step id, until the step has ended here.
@@ -157,7 +159,9 @@ class StepServer:
         with contextlib.closing(channel):
             match request := await channel.receive():
                 case StartStep() if request.step.id not in self._services:
-                    step = StepProcesses(self._context, self._account_environment, request, channel)
+                    step = StepProcesses(
+                        self._context, self._account_environment, self._oom_kills, request, channel
+                    )
                     self._change_step_count(1)
                     if request.is_external:
                         self._external_step_ids.add(request.step.id)

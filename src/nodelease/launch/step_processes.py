@@ -33,6 +33,7 @@ from nodelease.launch.messages import (
     StepEnded,
     StepFailed,
 )
+from nodelease.launch.oom_kills import OOM_EXIT_CODE, SHARED_OOM_REASON, SharedOomKills
 from nodelease.launch.world import World
 from nodelease.launch.world_service import WorldService
 from nodelease.output_files import format_loss_notice
@@ -47,9 +48,15 @@ _MAX_REMAINDER_READS = 16  # After a rank's exit. A daemon that it has left may 
 
 class StepProcesses:
     def __init__(
-        self, context: RunContext, account_environment: dict[str, str], request: StartStep, channel: Channel
+        self,
+        context: RunContext,
+        account_environment: dict[str, str],
+        oom_kills: SharedOomKills,
+        request: StartStep,
+        channel: Channel,
     ) -> None:
-        self._account_environment = account_environment
+        self._account_environment, self._oom_kills = account_environment, oom_kills
+        self._first_oom_count = oom_kills.read_count()
         self.service = WorldService(request.step, context.secret, lambda: None, self._handle_world_failure)
         self._context, self._request, self._channel = context, request, channel
         command = context.command if request.is_remote_shell else request.command
@@ -137,6 +144,8 @@ class StepProcesses:
                 for _ in range(_MAX_REMAINDER_READS):
                     self._copy_chunk(local_rank, stream, reader)
             self._kill_reason = self._kill_reason or wait.reason
+            if self._oom_kills.check_command(self._first_oom_count, exit_code):
+                self._kill_reason, exit_code = SHARED_OOM_REASON, exit_code or OOM_EXIT_CODE
             if wait.has_killed_reader:
                 self._channel.send(Output(local_rank, 2, format_loss_notice(KILLED_READER_ERROR)))
             if exit_code == 0 and wait.has_killed_reader:

@@ -119,9 +119,9 @@ class Outcome(Part, frozen=True):
     # Why the node could not start the command, through no fault of the task: a failed account lookup, an I/O
     # error of a mount, or a lack of descriptors, processes or memory. `kind` is "exited", `exit_code` 127.
     node_error: str = ""
-    # From wait4, so of the main process and the descendants for which it waited. None for a worker's request.
+    # From wait4, so of the reaped processes that are known to be its own. None for a worker's request.
     cpu_time_s: float | None = None  # User plus system time.
-    peak_memory_bytes: int | None = None  # The largest resident set of one of them, at least the init's.
+    peak_memory_bytes: int | None = None  # The largest resident set of one of them. None if it is unknown.
     saved_s: float = 0.0  # The part of `duration_s` before the latest checkpoint that the attempt reported.
     is_directory_missing: bool = (
         False  # The `node_error` is that the working or the result directory is absent.

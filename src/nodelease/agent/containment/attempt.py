@@ -6,6 +6,7 @@ from msgspec import Struct, field
 
 from nodelease.agent.account import FileOwner
 from nodelease.agent.containment.output import OutputCapture
+from nodelease.agent.containment.resource_usage import ResourceUsage
 from nodelease.agent.containment.spawner import Spawn
 from nodelease.agent.containment.workers import Worker
 from nodelease.agent.effects import StartProcess
@@ -43,8 +44,9 @@ class Attempt(Struct, eq=False):
     is_exit_spooled: bool = False  # The spool has `exit_code`, although the outcome is not published.
     duration_s: float = 0.0
     node_error: str = ""
-    cpu_time_s: float | None = None
-    peak_memory_bytes: int | None = None
+    usage: ResourceUsage = field(default_factory=ResourceUsage)
+    first_oom_count: int = 0  # That of `SharedOomKills` at the start.
+    oom_reason: str = ""
     kill_reason: str = ""
     saved_s: float = 0.0
     is_directory_missing: bool = False
@@ -74,9 +76,9 @@ class Attempt(Struct, eq=False):
             captures["stdout"].get_output() if captures else None,
             captures["stderr"].get_output() if captures else None,
             START_TIMEOUT_ERROR if self.is_start_timed_out and kind == "timed_out" else self.node_error,
-            self.cpu_time_s,
-            self.peak_memory_bytes,
-            kill_reason=self.kill_reason,
+            self.usage.cpu_time_s,
+            self.usage.get_peak_bytes(),
+            kill_reason=self.oom_reason or self.kill_reason,
             is_interrupted=self.is_interrupted,
             saved_s=min(self.saved_s, self.duration_s),
             is_directory_missing=self.is_directory_missing,

@@ -130,16 +130,16 @@ class ContainmentCgroups:
             if limits is not None:
                 self._leave_attempt(path, limits)
 
-    def describe_oom_kill(self, tag: int, limits: ResourceLimits | None) -> str:
+    def describe_oom_kill(self, tag: int, limits: ResourceLimits) -> str:
         """Return why the kernel has killed a process of the attempt for its memory, or an empty string."""
         try:
-            words = (self._get_path("init" if limits is None else tag) / "memory.events").read_text().split()
+            words = (self._get_path(tag) / "memory.events").read_text().split()
         except OSError:
             return ""
         counts = dict(zip(words[::2], map(int, words[1::2]), strict=True))
         if not counts["oom_kill"]:
             return ""
-        if limits is not None and counts["oom"]:
+        if counts["oom"]:
             return f"killed for exceeding memory_mb={limits.memory_mb}"
         return "killed because the node ran out of memory"
 

@@ -5,6 +5,7 @@ import os
 import select
 
 from nodelease.agent.containment.attempt import Attempt
+from nodelease.agent.containment.cgroups import ContainmentCgroups
 from nodelease.agent.containment.channel import AttemptEnded, Channel, CheckpointReported
 from nodelease.agent.containment.checkpoint_pipe import CheckpointPipe
 from nodelease.agent.containment.pipes import OutputPipes
@@ -12,6 +13,7 @@ from nodelease.agent.effects import OpenContainment
 from nodelease.agent.spool import Spool, SpoolRecord, write_record
 from nodelease.launch.control import LOST_FILES_EXIT_CODE
 from nodelease.launch.leftovers import UNFINISHED_READER_ERROR
+from nodelease.launch.oom_kills import OOM_EXIT_CODE, SHARED_OOM_REASON, SharedOomKills
 from nodelease.protocol.attempts import AttemptId
 from nodelease.protocol.clock import read_clock_s
 
@@ -27,7 +29,10 @@ class OutcomeWriter:
         channel: Channel,
         pipes: OutputPipes,
         attempts: dict[AttemptId, Attempt],
+        cgroups: ContainmentCgroups | None,
     ) -> None:
+        self.oom_kills = SharedOomKills()
+        self._cgroups = cgroups
         self.checkpoint_pipe: CheckpointPipe | None = None
         self._spool = spool
         self._channel = channel
@@ -67,6 +72,7 @@ class OutcomeWriter:
         records = []
         for attempt, kind in zip(attempts, kinds, strict=True):
             if kind == "exited":
+                self._check_oom_kills(attempt)
                 self._check_leftovers(attempt)
             unsaved = self._pipes.drain_pipes(attempt)
             outcome = attempt.create_outcome(self._grant.epoch, kind)
@@ -74,6 +80,20 @@ class OutcomeWriter:
             if attempt.start.spool_offset is not None:
                 write_record(self._spool_descriptor, attempt.start.spool_offset, record)
         return records
+
+    def _check_oom_kills(self, attempt: Attempt) -> None:
+        start = attempt.start
+        if attempt.exit_code is None or start.is_step_server:
+            return
+        if not attempt.oom_reason:
+            if self._cgroups is not None and start.limits is not None:
+                attempt.oom_reason = self._cgroups.describe_oom_kill(attempt.tag, start.limits)
+            elif self.oom_kills.check_command(attempt.first_oom_count, attempt.exit_code):
+                attempt.oom_reason = SHARED_OOM_REASON
+            if attempt.oom_reason:
+                self._pipes.write_error(attempt, f"nodelease: {attempt.oom_reason}\n")
+        if attempt.oom_reason:
+            attempt.exit_code = attempt.exit_code or OOM_EXIT_CODE
 
     def _check_leftovers(self, attempt: Attempt) -> None:
         if attempt.leftover_wait is not None:

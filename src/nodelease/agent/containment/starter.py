@@ -51,6 +51,7 @@ class Starter:
 
     def add_attempt(self, start: StartProcess) -> Attempt:
         attempt = Attempt(start, next(self._tags), read_clock_s(), start_by_s=start.start_by_s)
+        attempt.first_oom_count = self._supervisor.outcomes.oom_kills.read_count()
         self._supervisor.attempts[start.attempt_id] = attempt
         self._supervisor.time_out_at_s = min(self._supervisor.time_out_at_s, start.time_out_at_s)
         if start.start_by_s is not None:

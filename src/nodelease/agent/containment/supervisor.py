@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import resource
 import select
 import signal
 from collections.abc import Callable
@@ -57,7 +58,7 @@ class Supervisor:
         self.worker_attempts: dict[int, Attempt] = {}  # By the descriptor of the worker's socket.
         self.awaiting_attempts: dict[int, Attempt] = {}  # By each of their `awaited_pidfds`.
         self.workers = WorkerCache()
-        self.outcomes = OutcomeWriter(spool, channel, pipes, self.attempts)
+        self.outcomes = OutcomeWriter(spool, channel, pipes, self.attempts, cgroups)
         self.is_closed = False
         self.time_out_at_s = math.inf  # No time limit of an attempt ends earlier.
         # Gets the pid of each child that has stopped or exited, and whether it has stopped.
@@ -213,18 +214,14 @@ class Supervisor:
                 self.on_child_change(pid, is_stopped)
             if is_stopped:
                 continue
-            self._orphan_tags.pop(pid, None)
+            orphan_tag = self._orphan_tags.pop(pid, None)
             if (attempt := self.running.pop(pid, None)) is None:
+                self._record_orphan_usage(orphan_tag, usage)
                 self.workers.discard_worker(pid)
                 continue
             attempt.exit_code = os.waitstatus_to_exitcode(status)
             if attempt.start.command.worker_request is None:
-                attempt.cpu_time_s = usage.ru_utime + usage.ru_stime
-                attempt.peak_memory_bytes = usage.ru_maxrss * 1024
-            if self._cgroups and attempt.exit_code == -signal.SIGKILL and not attempt.kill_kind:
-                attempt.kill_reason = self._cgroups.describe_oom_kill(attempt.tag, attempt.start.limits)
-                if attempt.kill_reason:
-                    self._pipes.write_error(attempt, f"nodelease: {attempt.kill_reason}\n")
+                attempt.usage.add_process(usage)
             if not attempt.kill_kind and not attempt.start.is_step_server:
                 attempt.is_exit_own = True
             elif not attempt.awaited_pidfds and not self.is_closed:
@@ -279,6 +276,7 @@ class Supervisor:
         self.reap_children()
         attempts = [attempt for attempt in self.attempts.values() if not attempt.is_exit_spooled]
         for attempt in attempts:
+            attempt.usage.uncounted_peak_kib = math.inf  # Some of its processes are not reaped yet.
             if attempt.pid in self.running:
                 attempt.exit_code = exit_codes[attempt.pid]
                 attempt.duration_s = read_clock_s() - attempt.started_at_s
@@ -286,6 +284,14 @@ class Supervisor:
         for attempt in attempts:
             attempt.is_exit_spooled = attempt.exit_code is not None
         return not any(each.exit_code is None and pid in runnable_pids for pid, each in self.running.items())
+
+    def _record_orphan_usage(self, tag: int | None, usage: resource.struct_rusage) -> None:
+        """`tag` is None if the process has ended before any listing, so it may belong to any attempt."""
+        for attempt in self.attempts.values():
+            if tag is None:
+                attempt.usage.uncounted_peak_kib = max(attempt.usage.uncounted_peak_kib, usage.ru_maxrss)
+            elif tag == attempt.tag and attempt.start.command.worker_request is None:
+                attempt.usage.add_process(usage)
 
     def _group_orphans(self) -> dict[int | None, set[Orphan]]:
         """Return the adopted processes by attempt tag, or raise OSError."""
