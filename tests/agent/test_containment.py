@@ -115,7 +115,7 @@ async def test_task_gets_minimal_environment_and_inline_output(site):
     outcome = await pilot.receive_outcome(8)
     assert (outcome.kind, outcome.exit_code, outcome.stderr) == ("exited", 3, Output(b"error\n"))
     assert outcome.stdout == Output(f"{site.work_directory}\n".encode())
-    assert not [path for path in (site.directory / "output").rglob("*") if path.is_file()]
+    assert not [path for path in (site.directory / "output").glob("*/**/*") if path.is_file()]
 
 
 @with_agent

@@ -32,6 +32,7 @@ def client(cluster):
     with Client(cluster.client_config_path, timeout_s=TIMEOUT_S) as client:
         client.start_pilot("tomo", 1)
         yield client
+        client.cancel_tasks("tomo")
 
 
 def run_task(client, command=OUTPUT_COMMAND, **options):
@@ -76,18 +77,23 @@ def test_output_is_incomplete_without_the_mount_even_after_a_restart_of_the_sche
     assert "is not mounted" in client.get_task("tomo", task_id).reason
 
 
-def test_saved_output_is_neither_empty_nor_purged_without_the_mount(cluster, client):
-    task_id, _ = run_task(client)
+def test_saved_log_does_not_read_as_empty_without_the_mount(cluster, client):
     client.submit_job(["sh", "-c", "seq 100; sleep 900"], id="scan", nodes=1, walltime_s=900)
     directory = cluster.state_directory / "output"
     wait_until(lambda: list(directory.glob("runs/job-scan-*/0.log")), TIMEOUT_S, "the job's log")
     client.cancel_job("scan")
     wait_until(lambda: len(client.read_job_logs("scan").split()) == 100, TIMEOUT_S, "the complete log")
-    with unmount_directory(directory):
-        with pytest.raises(NodeleaseError, match="is not mounted"):
-            client.read_job_logs("scan")
-        with pytest.raises(NodeleaseError, match="is not mounted"):
-            client.purge_tasks("tomo", [task_id])
+    with unmount_directory(directory), pytest.raises(NodeleaseError, match="is not mounted"):
+        client.read_job_logs("scan")
+
+
+def test_purge_fails_without_the_mount(cluster, client):
+    task_id, _ = run_task(client)
+    with (
+        unmount_directory(cluster.state_directory / "output"),
+        pytest.raises(NodeleaseError, match="not mounted"),
+    ):
+        client.purge_tasks("tomo", [task_id])
     assert len(client.read_task_logs("tomo", task_id).split()) == 10000
 
 
@@ -101,7 +107,6 @@ def test_queue_is_not_archived_in_a_mount_point(cluster, client):
         pass
     [(first_id, last_id)] = receipt.id_ranges
     assert {task.id for task in client.list_tasks("tomo")} >= set(range(first_id, last_id + 1))
-    client.cancel_tasks("tomo", receipt.id_ranges)
 
 
 def test_replaced_directory_works_once_it_is_marked_and_gets_the_revocations_again(cluster, client):

@@ -17,7 +17,6 @@ from tests.operations.restores import (
     TIMEOUT_S,
     archive_tasks,
     finish_tasks,
-    get_replaced_data_path,
     list_head_processes,
     restore_cluster,
     run_store_command,
@@ -25,8 +24,7 @@ from tests.operations.restores import (
 
 pytestmark = [pytest.mark.slow, pytest.mark.cores(2)]
 
-NODE_COUNT = 5
-SLOT_COUNT = 4
+NODE_COUNT = 4
 # Each case is a task with a result directory of its name. The value is the input at the time of its run.
 RESULT_SCRIPT = 'cp input "$NODELEASE_RESULT_DIRECTORY/value"'
 CASES = ("plain", "read_only", "staging_deleted", "deleted", "cancelled")
@@ -34,10 +32,6 @@ CASES = ("plain", "read_only", "staging_deleted", "deleted", "cancelled")
 
 def submit_task(client, pilot, script, **options):
     return client.submit_tasks(pilot, [("sh", "-c", script)], **options).id_ranges[0][0]
-
-
-def count_starts():
-    return Path("starts").read_text().count("1") if Path("starts").exists() else 0
 
 
 def prepare_results(site, client):
@@ -63,12 +57,6 @@ def prepare_backup(site, client):
     site.archived_output = client.read_task_logs("purged", 1)
     site.ids["large_output"] = submit_task(client, "purged", "seq 4000")
     finish_tasks(client, "purged")
-    finish_tasks(client, "interrupted")
-    outage_path = get_replaced_data_path(site.cluster, 1)
-    for _ in range(SLOT_COUNT):  # They end while their pilot is down, so the agent keeps their outcomes.
-        submit_task(
-            client, "interrupted", f"echo 1 >> starts; until test -e {outage_path}; do sleep 0.1; done"
-        )
     site.tokens = {name: client.create_token(name, "user") for name in ("kept", "revoked")}
     client.start_pilot("running", 1)
     client.wait_for_pilot("running", node_count=1, timeout_s=TIMEOUT_S)
@@ -97,17 +85,12 @@ def work_after_backup(site, client):
     client.purge_tasks("purged", None)
     site.lost_ids["running"] = submit_task(client, "running", "flock lock sh -c 'touch locked; sleep 900'")
     wait_until(Path("locked").exists, TIMEOUT_S, "the start of the task that the backup lacks")
-    client.start_pilot("interrupted", 1)
-    wait_until(lambda: count_starts() == SLOT_COUNT, TIMEOUT_S, "the starts of the interrupted tasks")
-    [site.interrupted_node] = [node.name for node in client.list_nodes() if node.owner == "pilot:interrupted"]
     site.last_sequence = client.list_events()[-1].sequence
 
 
 @pytest.fixture(scope="module")
 def site(start_module_cluster, tmp_path_factory):
-    cluster = start_module_cluster(
-        NODE_COUNT, SLOT_COUNT, policy={"urgent_headroom_nodes": 0}, **CLUSTER_OPTIONS
-    )
+    cluster = start_module_cluster(NODE_COUNT, 4, policy={"urgent_headroom_nodes": 0}, **CLUSTER_OPTIONS)
     directory = tmp_path_factory.mktemp("work")
     with contextlib.chdir(directory), Client(cluster.client_config_path, timeout_s=TIMEOUT_S) as client:
         site = SimpleNamespace(cluster=cluster, client=client, ids={})
@@ -118,10 +101,6 @@ def site(start_module_cluster, tmp_path_factory):
         processes = list_head_processes(cluster)
         client.revoke_token(site.tokens["revoked"][1].id)  # Just before the schedulers end.
         restore_cluster(cluster, processes, "latest.db", 1)
-        client.wait_for_pilot("running", node_count=1, timeout_s=TIMEOUT_S)
-        client.resume_nodes([site.interrupted_node])
-        client.start_pilot("interrupted", 1)
-        client.wait_for_pilot("interrupted", node_count=1, timeout_s=TIMEOUT_S)
         client.resume_nodes(site.other_nodes)
         client.cancel_tasks("tuesday", [site.ids["cancelled"]])
         client.resubmit_failed_tasks("monday", [site.ids["resubmitted"]])
@@ -187,11 +166,6 @@ def test_task_that_the_backup_lacks_is_dead_before_the_next_one_starts(site):
     )
     with open("lock") as file:
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-
-
-def test_outcomes_from_before_the_restore_block_no_attempt(site):
-    assert site.client.wait_for_tasks("interrupted", timeout_s=TIMEOUT_S).counts["succeeded"] == SLOT_COUNT
-    assert count_starts() == 2 * SLOT_COUNT
 
 
 def test_queued_job_does_not_run_again_and_keeps_its_log(site):

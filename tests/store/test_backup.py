@@ -159,7 +159,7 @@ async def test_started_generation_is_refused_and_a_late_member_copies_the_others
         await client.put("key", b"before")
     store.run_command("backup", backup_path, "--config", store.config_path)
     store.kill_members(*store.names)
-    assert [restore_member(store, name, backup_path).returncode for name in names] == [0, 0]
+    assert [restore_member(store, name, backup_path).returncode for name in (*names, *names)] == [0] * 4
     store.start_members(*names)
     await wait_for_gate(store, names)
     store.kill_members(*names)
@@ -210,6 +210,15 @@ async def create_archived_backup(single_store, tmp_path, *names):
             await create_site_backup(config, client, tmp_path / name)
     (archive_directory / "segment").unlink()
     return config
+
+
+async def test_restore_accepts_new_head_machines(single_store, tmp_path):
+    config = await create_archived_backup(single_store, tmp_path, "store.db")
+    single_store.write_config(["b"])
+    replicas = [msgspec.structs.replace(config.scheduler[0], name="new")]
+    config = msgspec.structs.replace(config, store=single_store.config.store, scheduler=replicas)
+    await restore_backup(config, "b", tmp_path / "store.db", tmp_path / "restored", 1)
+    assert (tmp_path / "archive/segment").read_bytes() == b"tasks"
 
 
 async def test_restore_through_a_symbolic_link_finds_the_archives_copy(single_store, tmp_path):

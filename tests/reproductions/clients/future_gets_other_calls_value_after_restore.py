@@ -54,7 +54,7 @@ def check_futures(restores_backup):
         cluster.run_local("down")
         if restores_backup:
             shutil.move(data_directory := cluster.state_directory / "data" / "store1", "lost-store1")
-            member_options = ("--name", "store1", "--data-dir", data_directory)
+            member_options = ("--name", "store1", "--data-dir", data_directory, "--generation", 1)
             run_cli("store", "restore", "store.db", *site_options, *member_options, check=True)
         cluster.run_local("up")
         Path("finish").touch()
