@@ -353,7 +353,7 @@ rule add_row:
     (tmp_path / "rows").write_text("old\n")
     subprocess.run([*COMMAND, "--force", "--retries=1"], check=True)
     assert (tmp_path / "rows").read_text() == "old\nnew\n"
-    assert [task.exit_code for task in client.list_tasks("peers")] == [128 + signal.SIGKILL, 0]
+    assert [task.exit_code for task in client.list_tasks("peers")] == [-signal.SIGKILL, 0]
 
 
 def test_next_run_does_not_skip_a_restored_update_of_its_target(client, tmp_path):
