@@ -35,6 +35,30 @@ same reason a worker serves only requests with the limits that it started with.
 - The unit passes `--cgroups`, and the agent does not detect a delegation. systemd marks one only in recent versions, and a
   wrong guess would rearrange somebody else's cgroup.
 
+## A success after an OOM kill
+
+`producer | sort > rows` succeeded with a part of its rows when the kernel killed the producer. `memory.oom.group` covered only tasks
+under `--cgroups`. Ranks and steps share the init's cgroup, and an agent in a Slurm job or a local cluster has none of its own.
+
+| Option | Verdict |
+| --- | --- |
+| A cgroup with `memory.oom.group` for ranks | It adds two migrations to each handoff, and does nothing without `--cgroups` |
+| Read the victim's pid from the kernel's log | It needs privileges, and the pid is gone by then |
+| Blame the attempt with the largest `ru_maxrss` | A guess. That value lacks a victim for which its parent did not wait |
+| Repeat every suspect as `lost` | The culprit is repeated too, and makes its neighbors suspects again |
+| **Compare the `oom_kill` counter of the smallest enclosing memory cgroup at the start and at the end** | Chosen. It is one `pread` at each, on cgroup v1 and v2, and needs no privileges. Without a memory cgroup it is that of `/proc/vmstat` |
+
+The counter names no victim, so innocent neighbors can fail, with the reason. That is the price of no false success. To keep it low,
+a task that itself ends with -9 or 137 accounts for one kill, which is the usual case. That is wrong only if something else, such as
+`timeout -s KILL`, has killed that task, and a neighbor's pipeline has lost a process during its life.
+
+In the guest, a rank under `--cgroups` and a task without it had exit code 0 before the change, and have 137 after it, as does a step.
+
+**Peak memory** had two errors. `ru_maxrss` of a child starts at the resident set of the init that it was spawned from, so `echo` had
+22 MB. And a shell that is killed has not waited for its child, so a task that was killed at 2.7 GB had 24 MB. The init now adds the
+orphans whose tags it has read, and reports no peak that is not above both its own and that of every orphan that it could not attribute.
+`memory.peak` was rejected, because it includes the page cache and needs `--cgroups`.
+
 ## The test
 
 The guest boots systemd from a read-only 9p view of the machine and starts the supplied unit. With KVM inside a virtual

@@ -496,3 +496,15 @@ def test_failed_run_waits_for_a_log_without_holding_its_node(cluster, kind, endi
     cluster.advance_time(0)
     cluster.elect_leader()
     assert cluster.get_run(run_id).ranks[1].output_error == expected_error
+
+
+@pytest.mark.parametrize(
+    ("end_reason", "expected_state"), [("end_time", "lost"), ("start_missed", "not_started")]
+)
+def test_missing_start_report_is_no_proof_that_the_rank_did_not_start(cluster, end_reason, expected_state):
+    """An agent of 0.5.0 reports the end of the walltime even if its init has never answered."""
+    run_id, [name] = cluster.start_run("job", 1)
+    agent = cluster.agents[name]
+    agent.build_report = lambda now_s: NodeReport(agent.epoch, "ended", now_s, end_reason=end_reason)
+    cluster.report_fields(name)
+    assert cluster.get_states(run_id) == ("failed", [expected_state])
