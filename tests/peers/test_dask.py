@@ -178,6 +178,7 @@ def test_scale_retires_surplus_workers_and_adapt_follows_the_backlog(client):
         assert len(cluster.allocation.list_workers()) == 4
 
 
+@pytest.mark.release  # The workers must start within a real loan of 45 s.
 def test_worker_is_retired_before_its_loan_ends(idle_client):
     client = idle_client
     client.start_pilot("peers", 1, max_nodes=4, notice_s=8, walltime_s=600)

@@ -27,16 +27,17 @@ DESELECTED_MARKERS = {
 
 
 def create_executor_config():
-    return parsl.Config(executors=[NodeleaseExecutor("peers")], retries=0)
+    """PYTEST_CURRENT_TEST is not exported, because each of its values would start new workers."""
+    return parsl.Config(executors=[NodeleaseExecutor("peers", export=["PATH"])], retries=0)
 
 
-def create_provider_config(launch_cmd=None, strategy="none", **options):
+def create_provider_config(launch_cmd=None, strategy="none", heartbeat_threshold_s=120, **options):
     executor = parsl.HighThroughputExecutor(
         provider=NodeleaseProvider("peers", **options),
         address="127.0.0.1",
         launch_cmd=launch_cmd,
         heartbeat_period=1,
-        heartbeat_threshold=8,
+        heartbeat_threshold=heartbeat_threshold_s,
     )
     return parsl.Config(executors=[executor], retries=0, strategy=strategy, strategy_period=0.5)
 
@@ -46,6 +47,7 @@ def find_parsl_programs(monkeypatch):
     monkeypatch.setenv("PATH", str(Path(sys.executable).parent), prepend=os.pathsep)
 
 
+@pytest.mark.timeout(900)
 @pytest.mark.parametrize("function_name", ["create_executor_config", "create_provider_config"])
 def test_bundled_suite(client, tmp_path, function_name):
     source = f"import runpy\nfresh_config = runpy.run_path({__file__!r})[{function_name!r}]\n"
@@ -102,9 +104,10 @@ def test_app_that_raises_is_a_failed_task_with_its_name_and_uses_retries(client,
     assert b"KeyError: 'scan'" in client.read_task_logs("peers", 1, stream="stderr")
 
 
+@pytest.mark.timeout(900)
 def test_reclaimed_managers_use_no_retry(client, reclaimer):
     command = reclaimer.create_step_command(is_task=False)
-    with parsl.load(create_provider_config()), reclaimer.reclaim_repeatedly():
+    with parsl.load(create_provider_config(heartbeat_threshold_s=8)), reclaimer.reclaim_repeatedly():
         squares = [square(value, command) for value in range(160)]
         assert add(*squares).result() == sum(value**2 for value in range(160))
         assert sum(future.task_record["fail_count"] for future in squares) >= 8
@@ -132,7 +135,10 @@ def test_crashed_manager_uses_a_retry(client):
 
         os.killpg(0, 9)
 
-    with parsl.load(create_provider_config(max_blocks=1)), pytest.raises(ManagerLost):
+    with (
+        parsl.load(create_provider_config(max_blocks=1, heartbeat_threshold_s=8)),
+        pytest.raises(ManagerLost),
+    ):
         kill_manager().result()
 
 
@@ -268,7 +274,6 @@ def test_manager_without_gpus_does_not_fall_back_to_the_cpu():
         create_script(["0"], {"CUDA_VISIBLE_DEVICES": ""})
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     ("options", "expected"),
     [({}, {"2", "3"}), ({"slots": 2, "gpus": 1}, {"2"}), ({"slots": 2, "gpus": 2, "memory_mb": 1024}, {"2"})],

@@ -376,7 +376,6 @@ rule add_row:
         assert (tmp_path / "rows").read_text() == "old\nnew\n"
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("flag", ["str", "update"])
 def test_group_whose_command_exceeds_the_size_of_one_argument(client, tmp_path, flag):
     """Long names need fewer jobs. The list of `update()` outputs exceeds that size too."""
