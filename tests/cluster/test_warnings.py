@@ -114,7 +114,7 @@ def test_every_interface_shows_an_interrupted_run(client):
 
 def test_worker_finishes_its_child_at_a_notice(client):
     Path("worker").write_text(
-        "trap ': >finish' TERM; sh -c ': >started; until [ -e finish ]; do sleep 0.02; done' & "
+        "trap 'sleep 1; : >finish' TERM; sh -c ': >started; until [ -e finish ]; do sleep 0.02; done' & "
         "wait $!; wait $!; echo $? >exit_code"
     )
     run_cli("pilot", "start", "foreign", "--nodes", 1, "--notice", "5m", "--worker-command", "bash worker")

@@ -283,7 +283,7 @@ def test_notice_with_an_uncommon_signal_reaches_a_step_and_spares_its_client(cli
     argv = [NODELEASE, "exec", "--", "sh", "-c", f"ulimit -c 0; {rank_script}"]
     options = {"signal_number": int(signal.SIGXCPU), "notice_s": TIMEOUT_S - 10}
     request, output = run_request(client, argv, 2, is_once=True, **options)
-    assert (request.state, output.count("saved")) == ("succeeded", 2)
+    assert (request.state, request.ranks[0].exit_code, output.count("saved")) == ("interrupted", 0, 2)
 
 
 def test_signal_ends_a_remote_shell_whose_command_it_has_ended(client):

@@ -155,5 +155,6 @@ def test_independent_ranks_go_on_after_a_failure(client):
 def test_ranks_that_exit_after_their_notice_succeed(client):
     script = "trap 'echo saved; exit 0' USR1; while :; do sleep 0.1; done"
     options = {"walltime_s": 60, "signal_number": 10, "notice_s": 57, "ranks_per_node": 2}
+    options["signal_target"] = "main"
     request, output = run_request(client, ["sh", "-c", script], 2, **options)
     assert (request.state, output.count("saved")) == ("succeeded", 4)

@@ -106,11 +106,13 @@ class WorkerPool:
         self._restarts.clear()
         self._dispatcher.placement.is_allowed = self._may_start
 
-    def end(self, reason: str) -> None:
+    def end(self, reason: str, *, keeps_notice: bool = False) -> None:
+        """With `keeps_notice`, the running workers are left to the revocation of their nodes."""
         if self.spec is not None:
             self._ended_pool, self.spec = (self.spec.id, reason), None
             self.version += 1
-            self._cancel_tasks(list(self.tasks))
+            is_kept = {id: keeps_notice and task.status.placement for id, task in self.tasks.items()}
+            self._cancel_tasks([id for id in self.tasks if not is_kept[id]])
 
     def require_pool(self, pool_id: str) -> WorkerPoolSpec:
         if self.spec is None or self.spec.id != pool_id:
@@ -131,7 +133,7 @@ class WorkerPool:
         self._reconciled_at_s, self._grants_version = now_s, grants_version
         if (spec := self.spec) is not None:
             if spec.lease_s is None and not self._dispatcher.is_active:
-                self.end("the pilot has ended")
+                self.end("the pilot has ended", keeps_notice=True)
             elif spec.lease_s is not None and self.silence_s > spec.lease_s:
                 self.end(f"its program sent no report for lease_s={spec.lease_s:g}")
         self._track_tasks()
