@@ -55,7 +55,6 @@ benchmark: install
 	$(BIN)/python benchmarks/shift.py --nodes $(NODES) --request-nodes $(REQUEST_NODES) > $(RESULTS)/shift.txt
 	$(BIN)/python benchmarks/tail.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
 	$(BIN)/python benchmarks/urgent_interfaces.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
-	$(BIN)/python benchmarks/waste.py equal $(CLUSTER_OPTIONS) > $(RESULTS)/waste.txt
 	-$(BIN)/python benchmarks/slurm_preemption.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
 	-$(BIN)/python benchmarks/slurm_heavy_storm.py $(HEAVY_OPTIONS) --samples $(RESULTS)/samples.jsonl
 	-$(BIN)/python benchmarks/slurm_transfer.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl

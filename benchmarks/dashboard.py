@@ -97,7 +97,7 @@ def main() -> bool:
         "--blocks", type=parse_count, default=12, help=f"of {BLOCK_REQUEST_COUNT} requests, of each kind"
     )
     parser.add_argument("--screenshot", type=Path, help="a PNG file to write")
-    parser.set_defaults(slots=1, agents_per_process=500, fault_duration=0.0)
+    parser.set_defaults(slots=1, agents_per_process=500, gateways=0, fault_duration=0.0)
     options = parser.parse_args()
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     gc.disable()

@@ -14,7 +14,7 @@ import sys
 import time
 from pathlib import Path
 
-from command_line import create_parser
+from command_line import create_parser, parse_count
 
 from nodelease import Client
 from nodelease.agent.output.copier_handle import IDLE_TIMEOUT_S
@@ -24,7 +24,6 @@ from nodelease.verify.waiting import wait_until
 AGENT_NAME = "idle"
 SETTLE_DURATION_S = 5.0  # For the spare containment.
 START_TIMEOUT_S = 60.0
-TASK_COUNT = 10_000
 HANDOFF_COUNT = 20
 PRESENT_FILE_PAGE_BITS = 1 << 63 | 1 << 61  # Of an entry of /proc/PID/pagemap.
 
@@ -85,8 +84,8 @@ def measure_agent(title: str, pid: int, duration_s: float) -> None:
     )
 
 
-def run_workload(client: Client) -> None:
-    client.submit_tasks("pilot", [["true"]] * TASK_COUNT)
+def run_workload(client: Client, task_count: int) -> None:
+    client.submit_tasks("pilot", [["true"]] * task_count)
     client.wait_for_tasks("pilot")
     for _ in range(HANDOFF_COUNT):
         request = client.request_urgent(["true"], nodes=2, deadline_s=60, walltime_s=60, grace_s=0)
@@ -96,7 +95,7 @@ def run_workload(client: Client) -> None:
         wait_until(lambda: len(client.get_pilot("pilot").nodes) == 2, START_TIMEOUT_S, "the regrowth")
 
 
-def measure_local_agent(duration_s: float) -> None:
+def measure_local_agent(duration_s: float, task_count: int) -> None:
     with (
         start_temporary_cluster(1, 1, external_agent_names=[AGENT_NAME]) as (cluster, run_directory),
         Client(cluster.client_config_path) as client,
@@ -114,7 +113,7 @@ def measure_local_agent(duration_s: float) -> None:
                     lambda: client.get_status().node_counts.get("owned") == 2, START_TIMEOUT_S, "the pilot"
                 )
                 measure_agent("under a pilot without tasks", agent.pid, duration_s)
-                run_workload(client)
+                run_workload(client, task_count)
                 wait_until(lambda: not has_copier(agent.pid), 2 * IDLE_TIMEOUT_S, "the idle copier's end")
                 measure_agent("under a pilot, after tasks and handoffs", agent.pid, duration_s)
             finally:
@@ -124,9 +123,10 @@ def measure_local_agent(duration_s: float) -> None:
 if __name__ == "__main__":
     parser = create_parser(__doc__)
     parser.add_argument("--duration", type=float, default=60.0, help="seconds of each measurement")
+    parser.add_argument("--tasks", type=parse_count, default=10_000, help="before the last measurement")
     parser.add_argument("--pid", type=int, help="of an agent that is already running")
     options = parser.parse_args()
     if options.pid is None:
-        measure_local_agent(options.duration)
+        measure_local_agent(options.duration, options.tasks)
     else:
         measure_agent(f"agent {options.pid}", options.pid, options.duration)

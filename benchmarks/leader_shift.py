@@ -1,8 +1,8 @@
 """The CPU time of the leader's state machine under the load of scale_shift.py, with the encoding of records.
 
 In-process and on virtual time, without sockets, HTTP, commits or garbage collections. The leader takes one
-step in each tick, and each message takes one tick. The phases are a shift, heartbeats, single large requests
-and a drain of all nodes.
+step in each tick, and each message takes one tick. The phases are a shift, heartbeats, dry runs, single large
+requests and a drain of all nodes.
 """
 
 import argparse
@@ -14,6 +14,7 @@ import math
 import pstats
 import random
 import time
+import timeit
 from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -39,6 +40,7 @@ TICK_S = 0.015
 SLOT_COUNT = 7
 NEVER_S = 1e8
 REAL_NODE_COUNT = 400
+DRY_RUN_COUNT = 11
 COMMAND = Command(("perl", "probe.pl"))
 PRINCIPAL = Principal("user", "admin")
 
@@ -223,6 +225,18 @@ def measure_phase(site: Site, title: str, duration_s: float, requests: Iterable[
         site.profile = cProfile.Profile()
 
 
+def measure_dry_runs(site: Site, large_node_count: int) -> None:
+    """A dry run is the choice of victims alone. With a grace, it compares five kill times."""
+    for node_count, grace_s in itertools.product((4, large_node_count), (0, 30)):
+        spec = UrgentSpec(
+            id="u", nodes=node_count, deadline_s=120, walltime_s=60, grace_s=grace_s, command=COMMAND
+        )
+        estimate = partial(site.scheduler.estimate_urgent, spec, "user", site.now_s)
+        times_s = timeit.repeat(estimate, timer=time.thread_time, repeat=DRY_RUN_COUNT, number=1)
+        median_ms = 1000 * compute_percentile(times_s, 0.5)
+        print(f"dry run of {node_count} nodes, {grace_s=}: median {median_ms:.1f} ms")
+
+
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--nodes", type=parse_count, default=100_000, help="model agents")
@@ -232,16 +246,17 @@ def main() -> None:
     parser.add_argument("--profile", action="store_true", help="print a profile of each phase")
     options = parser.parse_args()
     gc.disable()
-    site = Site(options)
+    site, large_count = Site(options), min(300, options.nodes // 10)
     site.profile = cProfile.Profile() if options.profile else None
     measure_phase(site, "at rest", 5.0)
-    measure_phase(site, "shift", 12.0, create_shift(options.rate, 10.0, min(300, options.nodes // 10), 0.03))
+    measure_phase(site, "shift", 12.0, create_shift(options.rate, 10.0, large_count, 0.03))
     site.send_heartbeats()
     site.advance_time(TICK_S)
     site.send_heartbeats()
     measure_phase(site, "one heartbeat of each node", TICK_S)
-    storm = [Request(index, 300, "model", 0.2) for index in range(10)]
-    measure_phase(site, "10 requests for 300 nodes", 10.0, storm)
+    measure_dry_runs(site, large_count)
+    storm = [Request(index, large_count, "model", 0.2) for index in range(10)]
+    measure_phase(site, f"10 requests for {large_count} nodes", 10.0, storm)
     measure_phase(site, "a request for a tenth", 3.0, [Request(0.0, options.nodes // 10, "model", 1.0)])
     site.change_all_nodes(site.scheduler.drain_nodes, 5.0)
     measure_phase(site, "a drain of all nodes", 12.0)

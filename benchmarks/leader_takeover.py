@@ -30,6 +30,7 @@ class Peer:
     """It answers its first message, which is the announcement."""
 
     serial_number = 0
+    created_at_s = 0.0
 
     def __init__(self, identity: Identity, answer: Message, answers: list[tuple[Any, Message]]) -> None:
         self.peer, self._unsent, self._answers = identity, [(self, answer)], answers
@@ -79,7 +80,7 @@ def main() -> bool:
     options = parser.parse_args()
     gc.disable()  # A replica freezes its long-lived objects.
     now_s, answers = 1.0, list[tuple[Any, Message]]()
-    clock: Any = SimpleNamespace(read_time_s=lambda: now_s, record_hello=lambda _: None)
+    clock: Any = SimpleNamespace(read_time_s=lambda: now_s, record_hello=lambda *_: None)
     peers = Peers(clock)
     values, _ = LedgerCodec().encode_changes(create_site(options, peers, answers), [])
     with print_cpu_time("a follower loads the ledger"):

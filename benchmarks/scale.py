@@ -10,7 +10,6 @@ import functools
 import gc
 import ipaddress
 import itertools
-import json
 import math
 import os
 import signal
@@ -54,10 +53,19 @@ def add_site_options(parser: argparse.ArgumentParser, agents_per_process: int) -
         "--agents-per-process", type=parse_count, default=agents_per_process, help="each has 5 descriptors"
     )
     local.add_argument("--gateways", type=int, default=0, help="gateway processes of each scheduler")
+    add_remote_options(parser)
+
+
+def add_remote_options(parser: argparse.ArgumentParser) -> None:
     remote = parser.add_argument_group("on separate machines")
     remote.add_argument("--config", type=Path, help="client.toml, with the admin token")
     remote.add_argument("--collector", metavar="HOST:PORT", help="where this process receives the evidence")
     remote.add_argument("--evidence-directory", type=Path, help="a new directory, the same on all machines")
+
+
+def check_remote_options(parser: argparse.ArgumentParser, options: argparse.Namespace) -> None:
+    if len({value is None for value in (options.config, options.collector, options.evidence_directory)}) > 1:
+        parser.error("give all or none of --config, --collector and --evidence-directory")
 
 
 def parse_options() -> argparse.Namespace:
@@ -71,7 +79,6 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--task-duration", type=float, default=120.0, help="seconds")
     parser.add_argument("--steady-duration", type=float, default=20.0, help="seconds without requests")
     parser.add_argument("--fault-duration", type=float, default=60.0, help="seconds of requests under faults")
-    parser.add_argument("--output", type=Path, help="a file to which the figures are appended as a JSON line")
     add_site_options(parser, agents_per_process=250)
     parser.add_argument("--interrupted-nodes", help="on separate machines: those that you kill or cut off")
     options = parser.parse_args()
@@ -82,8 +89,7 @@ def parse_options() -> argparse.Namespace:
             parser.error(f"--{name.replace('_', '-')}={value} is too small")
     if options.request_nodes >= options.nodes:
         parser.error(f"--request-nodes={options.request_nodes} is not less than --nodes={options.nodes}")
-    if len({value is None for value in (options.config, options.collector, options.evidence_directory)}) > 1:
-        parser.error("give all or none of --config, --collector and --evidence-directory")
+    check_remote_options(parser, options)
     if options.request_agents == "real" and options.config is None:
         parser.error("--request-agents=real needs --config; storm.py runs real agents on this machine")
     return options
@@ -229,9 +235,6 @@ def run_benchmark(site: Site, options: argparse.Namespace, stack: contextlib.Exi
         **summarize_run(run, calls, fault_calls, interrupted_nodes),
     }
     print(*(f"{name}: {value}" for name, value in figures.items()), sep="\n")
-    if options.output:
-        with options.output.open("a") as output_file:
-            print(json.dumps(figures), file=output_file)
     # A request that meets interrupted nodes also reclaims spare ones, which it may not use.
     return not figures["ungranted_count"] and bool(interrupted_nodes or not figures["lost_ownership_count"])
 

@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 from command_line import create_parser, parse_count, run_main
 from evidence_stream import check_remote_attempts, run_collector, wait_for_last_records
 from node_host import ProcessGroup
-from scale import Site, add_site_options, open_site, summarize_times
+from scale import Site, add_site_options, check_remote_options, open_site, summarize_times
 from scale_requests import Request, create_shift, create_storm, send_requests
 from scale_run import read_leader_metrics, wait_for_nodes
 from scale_workload import ScaleWorkload
@@ -60,8 +60,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--calls", type=Path, help="a file for each request's send time and latency")
     add_site_options(parser, agents_per_process=1000)
     options = parser.parse_args()
-    if len({value is None for value in (options.config, options.collector, options.evidence_directory)}) > 1:
-        parser.error("give all or none of --config, --collector and --evidence-directory")
+    check_remote_options(parser, options)
     options.fault_duration = 0.0
     return options
 

@@ -5,6 +5,7 @@ has an infinite latency. A run that fails the gate prints no other figure.
 """
 
 import argparse
+import contextlib
 import itertools
 import sys
 import time
@@ -18,7 +19,9 @@ from busy_cluster import (
     wait_for_regrowth,
 )
 from command_line import parse_count
-from figures import MIN_P99_SAMPLE_COUNT, Samples, publish_samples
+from figures import MIN_P99_SAMPLE_COUNT, Samples, publish_samples, read_samples
+from storm_breakdown import list_taken_nodes, print_breakdown
+from storm_observer import StormObserver
 
 from nodelease.protocol.durations import parse_duration
 from nodelease.verify.evidence import VARIANT_WEIGHTS, Evidence
@@ -55,15 +58,22 @@ def measure_storm(options: argparse.Namespace) -> bool:
     weights = {"plain": 1.0} if options.plain else VARIANT_WEIGHTS
     with start_busy_cluster(
         options, task_duration_s, options.sigma, is_static=options.static, variant_weights=weights
-    ) as (_, workload):
+    ) as (cluster, workload):
         print(f"the cluster is busy; warming up for {warm_up_s:g} s", file=sys.stderr)
         time.sleep(warm_up_s)
         evidence, calls = workload.evidence, workload.history.urgent_calls
+        observer = (
+            StormObserver(cluster, evidence.directory, options.request_nodes) if options.breakdown else None
+        )
         for index in range(options.count):
-            call = workload.request_urgent(
-                options.request_nodes, deadline_s=DEADLINE_S, grace_s=grace_s, duration_s=COMMAND_DURATION_S
-            )
-            wait_for_regrowth(workload, [call])
+            with observer.observe_request() if observer else contextlib.nullcontext():
+                call = workload.request_urgent(
+                    options.request_nodes,
+                    deadline_s=DEADLINE_S,
+                    grace_s=grace_s,
+                    duration_s=COMMAND_DURATION_S,
+                )
+                wait_for_regrowth(workload, [call])
             if index % 50 == 0 or call.status != "granted":
                 latency_s = measure_start_latency(evidence, call)
                 print(f"request {index + 1}: {call.status}, {latency_s:.2f} s", file=sys.stderr)
@@ -83,6 +93,13 @@ def measure_storm(options: argparse.Namespace) -> bool:
     samples["regrowth"] = [measure_regrowth(evidence, call) for call in calls]
     samples["start latency"] = [measure_start_latency(evidence, call) for call in calls]
     publish_samples(samples, options.samples)
+    if observer and len(granted_calls) == len(calls):
+        requests = [
+            list_taken_nodes(evidence, *row)
+            for row in zip(calls, timelines, observer.observations, strict=True)
+        ]
+        floors_s = read_samples(options.samples).get("floor") if options.samples else None
+        print_breakdown(requests, observer.observations, floors_s)
     return len(granted_calls) == len(calls)
 
 
@@ -100,5 +117,8 @@ if __name__ == "__main__":
         default="0",
         help="the time between full regrowth and the next request; at --task-duration or more, every "
         "request meets tasks of steady-state ages",
+    )
+    parser.add_argument(
+        "--breakdown", action="store_true", help="end with where the time goes, beside the floor in --samples"
     )
     run_benchmark(measure_storm, parser)

@@ -1,10 +1,11 @@
 """The work that urgent requests lose, simulated task by task with the production state machines.
 
-It prints one line for each scenario, or with --plot draws the waste against the grace. Every scenario has
-100 nodes and tasks of 120 s on average. waste.py measures real processes.
+It prints one line for each scenario, or with --plot draws the waste against the grace. Tasks take 120 s on
+average. The scenarios' node counts scale with --nodes. storm.py measures real processes.
 """
 
 import argparse
+import math
 import os
 import sys
 from collections.abc import Iterator, Mapping
@@ -14,7 +15,7 @@ from pathlib import Path
 from statistics import fmean
 from typing import TypeVar
 
-from command_line import parse_count
+from command_line import create_parser, parse_count
 
 from nodelease.verify.waste import compute_mean_waste, format_waste
 
@@ -46,6 +47,7 @@ SCENARIOS = {
     "log-normal, inexact estimates, start after 10 min": replace(INEXACT, start_after_s=600),
     "log-normal, no estimates, start after 10 min": replace(UNKNOWN, start_after_s=600),
 }
+MAKESPAN = "makespan"  # A scenario without requests.
 CURVES = {
     "equal": EQUAL,
     "log-normal, no estimates": UNKNOWN,
@@ -55,6 +57,15 @@ CURVES = {
 GRACES_S = (0, 15, 30, 60, 120, 240, 480)
 
 
+def scale_scenario(scenario: Scenario, node_count: int) -> Scenario:
+    """`node_count` replaces the default scenario's."""
+    return replace(
+        scenario,
+        node_count=math.ceil(scenario.node_count * node_count / EQUAL.node_count),
+        request_node_count=math.ceil(scenario.request_node_count * node_count / EQUAL.node_count),
+    )
+
+
 def simulate_scenarios(
     scenarios: Mapping[KeyT, Scenario], options: argparse.Namespace
 ) -> Iterator[tuple[KeyT, list[Result]]]:
@@ -62,22 +73,28 @@ def simulate_scenarios(
         futures = {}
         for key, scenario in scenarios.items():
             seeds = range(options.seeds * (EQUAL_SEED_FACTOR if scenario.request_count == 1 else 1))
-            futures[key] = [
-                executor.submit(simulate_scenario, replace(scenario, seed=seed)) for seed in seeds
-            ]
+            scaled = scale_scenario(scenario, options.nodes)
+            futures[key] = [executor.submit(simulate_scenario, replace(scaled, seed=seed)) for seed in seeds]
         for key, seed_futures in futures.items():
             yield key, [future.result() for future in seed_futures]
 
 
 def print_scenarios(options: argparse.Namespace) -> None:
-    for name, results in simulate_scenarios(SCENARIOS, options):
+    names = options.scenario or [*SCENARIOS, MAKESPAN]
+    scenarios = {name: SCENARIOS[name] for name in names if name != MAKESPAN}
+    for name, results in simulate_scenarios(scenarios, options):
         requests = [request for result in results for request in result.requests]
         estimate_slot_s = fmean(request.estimate.estimated_waste_slot_s for request in requests)
         print(f"{name}, {len(requests)} requests: {format_waste([request.waste for request in requests])}")
         print(f"  dry run: {estimate_slot_s:.0f} slot-s", flush=True)
+    if MAKESPAN in names:
+        print_makespan(options)
 
-    # Sorting tasks by duration idles no slot, but it can delay the long tasks at the end of a finite queue.
+
+def print_makespan(options: argparse.Namespace) -> None:
+    """Sorting tasks by duration idles no slot, but it can delay the long tasks at a finite queue's end."""
     batch = Scenario(node_count=20, pilot_count=1, duration_sigma=1, tasks_per_slot=20, request_count=0)
+    batch = scale_scenario(batch, options.nodes)
     batches = {
         (seed, estimate_sigma): replace(batch, warm_up_s=20_000, estimate_sigma=estimate_sigma, seed=seed)
         for seed in range(options.seeds * EQUAL_SEED_FACTOR)
@@ -120,8 +137,12 @@ def plot_curves(options: argparse.Namespace) -> None:
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seeds", type=parse_count, default=3, help="runs of each scenario (default: 3)")
+    parser = create_parser(__doc__)
+    parser.add_argument("--nodes", type=parse_count, default=EQUAL.node_count, help="model agents")
+    parser.add_argument(
+        "--scenario", choices=[*SCENARIOS, MAKESPAN], action="append", help="repeatable; by default all"
+    )
+    parser.add_argument("--seeds", type=parse_count, default=3, help="runs of each scenario")
     parser.add_argument(
         "--jobs", type=parse_count, default=len(os.sched_getaffinity(0)), help="worker processes"
     )

@@ -10,7 +10,6 @@ SLOW_PREFIXES = (
     "tests/cli/test_beamline.py::test_extended_command_outlives_",
     "tests/cli/test_runs.py::test_wait_reports_the_result_despite_a_hung",
     "tests/cluster/test_commands.py::test_interrupted_demo_cleans_up[Requesting-",
-    "tests/cluster/test_commands.py::test_storm_benchmark_",
     "tests/cluster/test_faults.py",
     "tests/cluster/test_fencing.py::test_paused_pilot_starts_nothing_on_reclaimed_nodes[replaced_",
     "tests/cluster/test_gateways.py::test_failed_gateway_is_replaced_",

@@ -1,9 +1,8 @@
-"""`nodelease demo` and the storm benchmark, as users run them."""
+"""`nodelease demo`, as users run it."""
 
 import contextlib
 import json
 import os
-import re
 import signal
 import subprocess
 import sys
@@ -12,7 +11,6 @@ from pathlib import Path
 import pytest
 
 DEMO_COMMAND = [sys.executable, "-m", "nodelease", "demo", "--nodes", "10"]
-STORM_PATH = Path(__file__).parents[2] / "benchmarks" / "storm.py"
 
 
 @pytest.fixture
@@ -53,18 +51,3 @@ def test_interrupted_demo_cleans_up(environment, step, signal_number):
         process.send_signal(signal_number)
         _, error_output = process.communicate(timeout=120)
     assert (process.returncode, error_output) == (130, "")
-
-
-def test_storm_benchmark_prints_its_figures(environment):
-    options = "--nodes 10 --slots 2 --pilots 3 --request-nodes 3 --count 5 --task-duration 2"
-    process = subprocess.run(
-        [sys.executable, STORM_PATH, *options.split()],
-        env=environment,
-        capture_output=True,
-        text=True,
-        check=False,
-    )
-    assert process.returncode == 0, process.stdout + process.stderr
-    assert "gate: PASSED" in process.stdout
-    assert re.search(r"waste, mean of all requests: [0-9.]+ of random nodes", process.stdout)
-    assert re.fullmatch(r"start latency: p50 [0-9.]+ s, max [0-9.]+ s of 5", process.stdout.splitlines()[-1])

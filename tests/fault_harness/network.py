@@ -108,7 +108,7 @@ class RoutedCluster(LocalCluster):
     def _launch_daemons(self, daemons):
         for daemon in daemons:
             if daemon.name not in self._namespaces:
-                self._namespaces[daemon.name] = _create_machine(daemon.name, daemon.host)
+                self._namespaces[daemon.name] = create_machine(daemon.name, daemon.host)
 
         def launch(daemon):
             with enter_namespace(self._namespaces[daemon.name]):
@@ -118,7 +118,7 @@ class RoutedCluster(LocalCluster):
             list(executor.map(launch, daemons))
 
 
-def _create_machine(name, host):
+def create_machine(name, host):
     with enter_namespace():
         descriptor = open_namespace()
     run_ip_commands(
