@@ -160,3 +160,17 @@ def test_retry_of_an_accepted_submission_does_not_check_its_result_directory(cli
     client.submit_tasks("p", [["sleep", "3600"]])
     drop_answer("tasks", (tmp_path / "out").touch)
     assert client.submit_tasks("p", [["true"]], result_directory=tmp_path / "out").id_ranges == [(2, 2)]
+
+
+def test_retried_start_and_stop_of_a_pilot_undo_no_later_call(client, drop_answer):
+    def wait_for_end():
+        client.wait_for_pilot_end("p", timeout_s=TIMEOUT_S)
+
+    drop_answer("pilots", lambda: client.stop_pilot("p"), wait_for_end, lambda: client.delete_pilot("p"))
+    client.start_pilot("p", 1)
+    assert client.list_pilots() == []
+
+    client.start_pilot("p", 1)
+    drop_answer("stop", wait_for_end, lambda: client.start_pilot("p", 1))
+    client.stop_pilot("p")
+    assert client.get_pilot("p").state in ("queued", "starting", "running")

@@ -14,6 +14,11 @@ CASES = {  # Test ID: (stdout, expected_cell)
     "several_lines": (b'a,"b"\r\nc\n', 'a,"b"\r\nc'),
     "formula": (b"\r=1+1", "'\r=1+1"),
     "negative_number": (b"-1.5\n", "-1.5"),
+    "negative_numbers": (b"-1.5 2.5\n", "-1.5 2.5"),
+    "indented_number": (b"   -3.25\n", "   -3.25"),
+    "number_with_crlf": (b"-1.5\r\n", "-1.5\r"),
+    "numbers_on_two_lines": (b"-1.5\n-2.5\n", "-1.5\n-2.5"),
+    "negative_infinity": (b"-inf\n", "-inf"),
 }
 
 

@@ -64,3 +64,8 @@ def test_column_in_three_braces_is_refused(tmp_path):
     (path := tmp_path / "rows.csv").write_text("a\n1\n")
     with pytest.raises(InvalidInputError, match="is ambiguous"):
         list(expand_rows(path, TaskSpec(command=("echo", "{a}", "{{{a}}}"))))
+
+
+def test_range_of_dependencies_with_a_possible_thousands_separator_is_refused():
+    with pytest.raises(InvalidInputError, match="thousands separator"):
+        _parse_dependencies(["1-1,500"])

@@ -229,3 +229,9 @@ def test_configuration_error_names_the_key_and_value(tmp_path, original, replace
     with pytest.raises(InvalidInputError) as error:
         load_site_config(path)
     assert expected in str(error.value)
+
+
+def test_rotation_does_not_start_while_an_earlier_one_is_unfinished(site):
+    assert run_site(site, "rotate", "trust") == run_site(site, "rotate", "issue") == 0
+    shutil.rmtree(site / "bundles/cn02")
+    assert run_site(site, "rotate", "trust") == 2

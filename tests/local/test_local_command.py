@@ -273,3 +273,14 @@ def test_large_cluster_starts_and_stops(run_local, state_directory):
     assert len({process["pid"] for process in run_local("ps")}) == node_count + 8
     run_local("down")
     assert find_pids_with_argument(state_directory) == []
+
+
+def test_files_that_follow_a_failed_first_start_are_never_deleted(run_local, state_directory):
+    arguments = ("up", "--nodes", 1, "--replicas", 1)
+    run_local(*arguments, "--set", "policy.urgent_headroom=0", expected_exit_code=2)
+    paths = [state_directory / "data/scan.h5", state_directory / "output/result.csv"]
+    for path in paths:
+        path.parent.mkdir()
+        path.touch()
+    run_local(*arguments, expected_exit_code=2)
+    assert all(path.exists() for path in paths)

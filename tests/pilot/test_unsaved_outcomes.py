@@ -33,6 +33,7 @@ def test_a_bounded_number_of_unsaved_attempts_give_up_their_slots(monkeypatch):
     harness = start_harness(create_task(1000, 9), node_count=1, slots=1)
     outcomes = []
     for task_id in (1, 2, 3):
+        assert harness.list_started_ids()[-1] == task_id
         outcomes.append(add_unsaved_outcome(harness, task_id))
         harness.run_for(2)
     assert harness.list_started_ids() == [1, 2, 3]

@@ -63,3 +63,10 @@ def test_invalid_option_is_named_with_its_value(run_simulate, option, value):
     assert process.returncode == 2
     assert option in process.stderr
     assert value in process.stderr
+
+
+def test_job_that_outlasts_the_duration_does_not_dilute_the_load(run_simulate, format_jobs, tmp_path):
+    jobs = [(0, 5 * 86400, 1, 5 * 86400), *((time_s, 3600, 10, 3600) for time_s in range(0, 864_000, 450))]
+    (tmp_path / "trace.swf").write_text("; MaxNodes: 100\n; MaxProcs: 100\n" + format_jobs(jobs))
+    report = json.loads(run_simulate("--json", "--duration", "1d", "--pilots", "0").stdout)
+    assert min(report["trace"]["trace_load"], report["policies"][0]["utilization"]) > 0.7

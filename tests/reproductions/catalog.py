@@ -1,4 +1,4 @@
-"""The names of the reproduction scripts, such as `tasks/delete_drops_accepted_tasks`."""
+"""The names of the reproduction scripts, such as `operations/accepted_tasks_fill_store`."""
 
 import functools
 from pathlib import Path

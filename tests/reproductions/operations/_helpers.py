@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from support import CLI, Client, SetupError, create_array, poll_until, require_setup, wait_until
+from support import CLI, Client, SetupError, poll_until, require_setup, wait_until
 
 from nodelease.config import load_site_config
 from nodelease.directory_markers import list_shared_directories, write_site_id
@@ -42,16 +42,6 @@ def call_or_none(function, *arguments, **options):
         return function(*arguments, **options)
     except NodeleaseError:
         return None
-
-
-def archive_results(site, name):
-    """Run tasks in a new pilot, and stop it, which moves their results to `archive_directory`."""
-    site.start_pilot(name, 1)
-    site.client.submit_tasks(name, create_array(20, "head", "-c", "4000", "/dev/urandom"))
-    site.client.wait_for_tasks(name, timeout_s=60)
-    site.client.stop_pilot(name)
-    wait_until(lambda: list(Path("archive").glob(f"{name}-*")), "the results were archived")
-    site.client.purge_tasks(name, [1])  # It returns once the snapshot that refers to the file is stored.
 
 
 class Site:
