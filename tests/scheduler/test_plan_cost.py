@@ -188,9 +188,12 @@ def test_same_label_jobs_that_wait_for_reservations_do_not_each_shift_them(reser
     for day in range(30):
         create_reservation(cluster, reserved_count, (1 + 24 * day) * 3600, 8 * 3600, name=f"day{day}")
 
+    walltimes_s = iter(range(7200, 0, -1))  # A plan skips a job that is as long as one that could not start.
+
     def add_jobs_and_count_calls():
         for _ in range(5):
-            assert cluster.get_run(cluster.submit_job(2, 7200, same_label="rack")).state == "queued"
+            job_id = cluster.submit_job(2, next(walltimes_s), same_label="rack")
+            assert cluster.get_run(job_id).state == "queued"
         return count_calls(compute_plan, cluster.scheduler.ledger, Scope.ALL)
 
     first_count = add_jobs_and_count_calls()
