@@ -11,7 +11,7 @@ import pytest
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import NodeReport, RankCommand, Revoke
-from tests.agent.harness import open_patched_site, wait_until
+from tests.agent.harness import TIMEOUT_S, open_patched_site, wait_until
 from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON
 
 TERM, USR1 = signal.SIGTERM, signal.SIGUSR1
@@ -171,7 +171,7 @@ TRUNCATION_CASES = {  # Test ID: (script, signal_number)
     "writer_that_catches_to_die": ("$PYTHON dying | $PYTHON count plain", TERM),
     "step_of_a_loop": (
         "set -o pipefail; "
-        "(trap : USR1; for index in 1 2; do echo; [ -e signalled ] || sleep 600 >part; done) | $PYTHON count",
+        "(trap : USR1; for index in 1 2; do echo; [ $index = 2 ] || sleep 600 >part; done) | $PYTHON count",
         USR1,
     ),
     "handler_that_waits_for_input": ("(echo; exec sleep 600) | $PYTHON count", USR1),
@@ -214,8 +214,9 @@ async def warn_command(site, signal_number, signal_target, **fields):
 
 
 async def receive_exit(site):
-    while (report := await site.scheduler.receive(NodeReport)).exit_code is None:
-        pass
+    async with asyncio.timeout(TIMEOUT_S):
+        while (report := await site.scheduler.receive(NodeReport)).exit_code is None:
+            pass
     return report
 
 
