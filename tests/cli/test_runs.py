@@ -104,7 +104,7 @@ def test_kill_on_failure_names_the_first_cause_first(client, run_json):
 
 def test_command_that_exits_at_the_signal_before_its_walltime_has_its_own_result(client, run_json):
     script = "trap 'echo saved; exit 0' USR1; while :; do sleep 0.1; done"
-    options = ("--nodes=2", "--signal=USR1", "--notice=597s", "--wait")
+    options = ("--nodes=2", "--signal=USR1", "--notice=597s", "--signal-target=main", "--wait")
     request = run_json(*REQUEST, *options, "--", "sh", "-c", script)
     assert b"saved" in client.read_urgent_logs(request["id"], rank=1)
 
