@@ -27,12 +27,14 @@ IN_CLOSE_WRITE, IN_CREATE = 0x8, 0x100
 INOTIFY_EVENT = struct.Struct("iIII")
 CPU_COLUMNS = {"idle": 4, "iowait": 5, "softirq": 7, "steal": 8}  # Of /proc/stat.
 KTHREADD_PID = 2
+SPARE_DESCRIPTOR_COUNT = 16
 OTHER_NODES = "other nodes"
 
 
 class Thread(NamedTuple):
     kind: str
-    descriptor: int  # Of its schedstat.
+    path: str  # Of its schedstat.
+    descriptor: int | None  # An open file is faster to read, but a node has about 14 threads.
 
 
 class Daemon(NamedTuple):
@@ -78,7 +80,10 @@ def open_threads(kind: str, pid: int) -> Iterator[Thread]:
             with open(f"/proc/{pid}/comm") as file:
                 kind = "init" if file.read() == "nodelease-init\n" else "helpers"
         for thread_id in os.listdir(f"/proc/{pid}/task"):
-            yield Thread(kind, os.open(f"/proc/{pid}/task/{thread_id}/schedstat", os.O_RDONLY))
+            path = f"/proc/{pid}/task/{thread_id}/schedstat"
+            descriptor = os.open(path, os.O_RDONLY)
+            is_kept = descriptor + SPARE_DESCRIPTOR_COUNT < os.sysconf("SC_OPEN_MAX")
+            yield Thread(kind, path, descriptor if is_kept else os.close(descriptor))
             if kind in ("agent", "helpers", "kernel", "etcd"):
                 with open(f"/proc/{pid}/task/{thread_id}/children") as file:
                     child_pids = list(map(int, file.read().split()))
@@ -91,8 +96,11 @@ def read_threads(threads: list[Thread]) -> list[bytes]:
     values = []
     for thread in threads:
         try:
-            values.append(os.pread(thread.descriptor, 64, 0))
-        except ProcessLookupError:
+            if thread.descriptor is None:
+                values.append(Path(thread.path).read_bytes())
+            else:
+                values.append(os.pread(thread.descriptor, 64, 0))
+        except (FileNotFoundError, ProcessLookupError):
             values.append(b"")
     return values
 
@@ -179,7 +187,8 @@ def observe_request(
                 observation.node_cpu_s[name] += cpu_s
                 observation.node_queue_s[name] += queue_s
         for thread in daemon_threads:
-            os.close(thread.descriptor)
+            if thread.descriptor is not None:
+                os.close(thread.descriptor)
     return observation
 
 
