@@ -16,6 +16,11 @@ connection can take the port of a daemon that is down. Fixed ports on 127.0.0.1 
 cluster and a registry. A random /20 of 127.0.0.0/8 with one random port pair needs neither. The source
 address of a loopback connection is still 127.0.0.1, so the store's certificates list it too.
 
+For the same reason no daemon listens on port 0 of 127.0.0.1. Connections to different peers share a source port, but `bind`
+needs one that no connection has, not even in TIME_WAIT. So a busy neighbor made agents fail with EADDRINUSE on their PMI
+listener. With 400 ephemeral ports and as many closed connections, every `bind` on 127.0.0.1 and 0.0.0.0 failed, and none on
+another loopback address. A retry would have waited for up to a minute. The listener is on 127.0.0.2.
+
 **`down` sends SIGKILL, parents first.** Every daemon must survive a crash anyway, and SIGTERM does nothing to
 a stopped process. The order matters: an agent that outlived its task would record our SIGKILL as the task's
 result. Recorded pids miss a daemon whose launcher died between the fork and the record, so an environment

@@ -1,6 +1,5 @@
 """What each release stored opens whole. create_fixture.py makes the archive of a release."""
 
-import fcntl
 import json
 import re
 import subprocess
@@ -16,6 +15,7 @@ from nodelease.config import load_site_config
 from nodelease.local.cluster import LocalCluster
 from nodelease.local.configuration import create_cluster_certificates
 from nodelease.local.state_directory import StateDirectory
+from nodelease.local.topology import create_topology
 from nodelease.pilot.core import SKIPPED_IDS_PER_GENERATION
 from nodelease.protocol.errors import ExpiredError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
@@ -29,11 +29,26 @@ UPGRADE_PATHS = [path for path in ARCHIVE_PATHS if path.name >= "0.4.0"]
 
 @pytest.fixture
 def stored_directory(archive_path, tmp_path):
-    with open(archive_path, "rb") as file, tarfile.open(fileobj=file) as archive:
-        fcntl.flock(file, fcntl.LOCK_EX)  # The clusters of one archive have the same addresses.
+    with tarfile.open(archive_path) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # It needs Python 3.11.4.
         archive.extractall(tmp_path / "stored")
-        yield tmp_path / "stored"
+    replace_addresses(StateDirectory(tmp_path / "stored"))
+    return tmp_path / "stored"
+
+
+def replace_addresses(state):
+    """Otherwise all copies of one archive on this machine would have the same addresses."""
+    stored = state.read_manifest().topology
+    topology = create_topology(stored.node_count, stored.slots, stored.replicas)
+    replacements = {
+        f'"{stored.subnet_address}"': f'"{topology.subnet_address}"',
+        f'"port":{stored.port}': f'"port":{topology.port}',
+    }
+    for old, new in zip(stored.list_daemons(), topology.list_daemons(), strict=True):
+        replacements |= {old.address: new.address, old.second_address: new.second_address}
+    pattern = re.compile("|".join(map(re.escape, replacements)))
+    for path in (state.manifest_path, state.site_config_path, state.client_config_path):
+        path.write_text(pattern.sub(lambda match: replacements[match[0]], path.read_text()))
 
 
 def select_known_fields(actual, expected):

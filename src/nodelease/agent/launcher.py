@@ -55,6 +55,8 @@ HEADER_TIMEOUT_S = 5.0
 _MAX_RECEIVED_PACKET_COUNT = 64
 _ENDED_TAG_COUNT = 256
 _BACKLOG = 4096
+# Not 127.0.0.1: it is the source of every loopback connection, and those can hold all its ephemeral ports.
+_PMI_HOST = "127.0.0.2"
 _NODE_VARIABLES = [f"NODELEASE_{name}" for name in ("NODE", "OWNER", "EPOCH", "NODE_COUNT", "NODELIST")]
 
 _logger = logging.getLogger(__name__)
@@ -70,7 +72,7 @@ class LaunchListeners:
         local.listen(_BACKLOG)
         self.sockets: dict[ConnectionKind, socket.socket] = {
             "peer": socket.create_server(host_address, family=family, backlog=_BACKLOG),
-            "pmi": socket.create_server(("127.0.0.1", 0), backlog=_BACKLOG),
+            "pmi": socket.create_server((_PMI_HOST, 0), backlog=_BACKLOG),
             "local": local,
         }
         self.launch_port: int = self.sockets["peer"].getsockname()[1]
@@ -146,6 +148,7 @@ class Launcher:
             self._read_cores() if step.ranks_per_node > 1 else [],
             self._node.list_gpu_devices(),
             self._node.gpu_variable,
+            _PMI_HOST,
         )
         self._write_hostfiles(step, is_once=rank.is_once)
         self._group = group = RankGroup(context, grant.epoch)

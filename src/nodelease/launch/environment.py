@@ -186,7 +186,7 @@ def _create_gpu_share(
 
 
 def _create_mpi_variables(context: RunContext, step: Step, local_rank: int) -> dict[str, str]:
-    rank, address = str(step.get_rank(local_rank)), f"127.0.0.1:{context.pmi_port}"
+    rank, address = str(step.get_rank(local_rank)), f"{context.pmi_host}:{context.pmi_port}"
     server_uris = {
         f"PMIX_SERVER_URI{version}": f"nodelease.0;tcp4://{address}" for version in (2, 21, 3, 4, 41)
     }

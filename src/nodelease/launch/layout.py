@@ -46,10 +46,11 @@ class RunContext(Struct, frozen=True):
     command: Command  # As it was submitted.
     node_variables: dict[str, str]  # What every process of the run gets on this node.
     is_once: bool
-    pmi_port: int  # On the loopback interface.
+    pmi_port: int
     cores: list[list[int]]  # The CPUs of each physical core.
     gpus: list[str]  # As `gpu_variable` names them.
     gpu_variable: str = CUDA_VARIABLE
+    pmi_host: str = "127.0.0.1"  # On the loopback interface.
 
 
 def derive_key(secret: bytes, purpose: bytes) -> bytes:
