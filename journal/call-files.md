@@ -34,5 +34,8 @@ after 30 s; a plain program would hang.
 - We expected the interpreter's exit to flush the input of a child. It does not if a daemon thread runs a function of the module
   that holds the pipe: a plain program delivered nothing. So beside a daemon thread that pipe counts as an open file. Counting
   every anonymous pipe would fail each user of `multiprocessing`, whose resource tracker keeps one.
+- Descriptors 0 to 2 were exempt by number, and so was a file that `open` put there after `os.close`. Checking all three would
+  fail each call that redirects its output with `dup2`, which the worker flushes. FD_CLOEXEC tells the two apart.
 
-**What remains** is the same in a process pool: a reused worker runs no `atexit` handler, and an import sets its variables again.
+**What remains** is the same in a process pool: a reused worker runs no `atexit` handler, an import sets its variables again,
+and an unclosed `dbm.dumb` database, which holds no descriptor, keeps a stale index.

@@ -5,6 +5,7 @@ import bz2
 import ctypes
 import gzip
 import importlib
+import io
 import logging.handlers
 import lzma
 import os
@@ -87,6 +88,37 @@ def test_open_file_is_found_whatever_holds_it(executor, tmp_path, holder):
     path = fifo_path if holder == "fifo" else tmp_path / "rows"
     with open(os.open(fifo_path, os.O_RDONLY | os.O_NONBLOCK), "rb"), expect_open_file(path):
         executor.submit(write_row).result(TIMEOUT_S)
+
+
+def test_buffer_does_not_hide_the_compressor_of_a_handler(executor, tmp_path):
+    def log_row():
+        stream = io.TextIOWrapper(io.BufferedWriter(gzip.GzipFile(tmp_path / "rows", "wb")))
+        logging.root.addHandler(logging.StreamHandler(stream))
+        logging.warning("row")
+
+    with expect_open_file(tmp_path / "rows"):
+        executor.submit(log_row).result(TIMEOUT_S)
+
+
+@pytest.mark.parametrize("descriptor", [0, 1, 2])
+def test_file_that_gets_the_number_of_a_closed_stream_is_found(executor, tmp_path, descriptor):
+    def write_row():
+        os.close(descriptor)
+        sys.row_file = open(tmp_path / "rows", "w")  # noqa: SIM115
+        sys.row_file.write("row")
+
+    with expect_open_file(tmp_path / "rows"):
+        executor.submit(write_row).result(TIMEOUT_S)
+
+
+def test_redirected_standard_output_is_flushed(executor, tmp_path):
+    def print_row():
+        with open(tmp_path / "rows", "w") as file:
+            os.dup2(file.fileno(), 1)
+        print("row")
+
+    executor.submit(print_row).result(TIMEOUT_S)
+    assert (tmp_path / "rows").read_text() == "row\n"
 
 
 def test_exception_of_the_call_precedes_its_open_file(executor, tmp_path):

@@ -37,7 +37,7 @@ class OpenFiles:
         patterns = json.loads(os.environ.pop(PATTERNS_VARIABLE, "[]"))
         # The kernel reports a descriptor's path without symbolic links.
         self._patterns = {*patterns, *(os.path.realpath(each) for each in patterns if os.path.isabs(each))}
-        self._worker_descriptors = {0, 1, 2, *worker_descriptors}
+        self._worker_descriptors = set(worker_descriptors)
         self._log_status = os.fstat(2)
         self._log_descriptors: list[int] = []
 
@@ -70,6 +70,9 @@ class OpenFiles:
     def _read_writable_path(self, descriptor: int) -> str | None:
         """Return None for a device, a socket, a deleted file and most anonymous pipes."""
         with contextlib.suppress(OSError):  # The listing's own descriptor is closed.
+            # The worker flushes the standard streams. `open` may reuse their numbers, but sets FD_CLOEXEC.
+            if descriptor <= 2 and os.get_inheritable(descriptor):
+                return None
             if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
                 if os.path.samestat(status := os.fstat(descriptor), self._log_status):
                     return LOG_PATH
@@ -116,7 +119,7 @@ def _flush_handler_streams() -> list[int]:
         stream = getattr(handler, "stream", None)
         with contextlib.suppress(ValueError):  # It is closed or detached.
             if isinstance(stream, io.TextIOWrapper) and isinstance(
-                stream.buffer, io.BufferedWriter | io.BufferedRandom
+                getattr(stream.buffer, "raw", None), io.FileIO
             ):
                 stream.flush()
                 descriptors.append(stream.fileno())
