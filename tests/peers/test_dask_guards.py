@@ -42,7 +42,7 @@ def test_store_is_refused_only_for_its_own_lock(tmp_path):
     array.store(FileTarget(tmp_path), lock=False, scheduler=PicklingExecutor())
     assert numpy.load(tmp_path / "2.npy").tolist() == [2, 2]
     with pytest.raises(InvalidInputError, match="SerializableLock"):
-        array.store(numpy.zeros(4), scheduler=PicklingExecutor())
+        array.store(FileTarget(tmp_path), scheduler=PicklingExecutor())
 
 
 def test_store_in_a_copy_of_the_target_is_refused(tmp_path):
