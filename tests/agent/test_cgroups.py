@@ -54,6 +54,7 @@ StandardOutput=tty
     not (KERNEL_PATHS and all(map(shutil.which, PROGRAMS))),
     reason=f"needs Debian's linux-image-amd64 and {PROGRAMS}",
 )
+@pytest.mark.release
 @pytest.mark.timeout(1200)
 def test_cgroups_in_a_guest_kernel(tmp_path):
     kernel_path = KERNEL_PATHS[-1]

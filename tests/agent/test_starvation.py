@@ -10,7 +10,6 @@ import pytest
 
 from nodelease.agent.containment.process_table import has_ended
 from nodelease.launch.leftovers import KILLED_READER_ERROR
-from nodelease.protocol.attempts import RenewLease
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import NodeReport
 from tests.agent.harness import list_children, open_patched_site, wait_until
@@ -183,10 +182,11 @@ async def finish_task_under_paused_init(site, pilot):
 
 def test_paused_init_is_resumed_before_the_lease_ends():
     async def run_task():
-        async with open_patched_site(RESUME_LEAD_SCRIPT.format(1199)) as site:
-            pilot = await site.grant_to_pilot(1, lease_until_s=read_clock_s() + 600)
+        async with open_patched_site(RESUME_LEAD_SCRIPT.format(600)) as site:
+            pilot = await site.grant_to_pilot(
+                1, lease_until_s=read_clock_s() + 600 + LEASE_S, end_by_s=read_clock_s() + 1200
+            )
             await finish_task_under_paused_init(site, pilot)
-            pilot.send(RenewLease(pilot.create_authority(), read_clock_s() + 1200))
             return await pilot.receive_outcome(1)
 
     assert asyncio.run(run_task()).kind == "exited"
