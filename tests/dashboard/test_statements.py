@@ -179,3 +179,10 @@ def test_repeated_local_time_has_its_offset(browser):
         sign_in(page, f"{MOCK_ORIGIN}/#/events", MOCK_TOKEN)
         expected_texts = (r"03:30:00\sAM$", r"GMT\+1$", r"GMT\+2$", r"01:30:00\sAM$")
         expect(page.locator("#events td:nth-child(2)")).to_have_text([re.compile(t) for t in expected_texts])
+
+
+def test_interrupted_run_is_not_shown_as_failed(page, scheduler):
+    open_request(page, scheduler, is_interrupted=True)
+    scheduler.resources["urgent/scan"].state = "failed"  # As in the scheduler's JSON.
+    page.reload()
+    expect(find_value(page, "State")).to_have_text("interrupted")

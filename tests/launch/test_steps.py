@@ -306,12 +306,32 @@ def test_filter_of_a_step_finishes_and_a_reader_of_its_input_is_killed(client):
     assert process.stderr.endswith(b"background processes were killed after its exit: 'sleep'\n")
 
 
-@pytest.mark.slow
-def test_step_fails_if_its_filter_times_out(client):
+def test_step_waits_for_a_reader_in_another_process_group_and_keeps_its_daemons(client):
+    """`timeout` creates a process group."""
     request = start_request(client, ["sh", "-c", WAIT_SCRIPT], 1)
-    script = "exec > >(sleep 600); echo result"
+    reader = ": >reading; while kill -0 $0 2>/dev/null; do sleep 0.01; done; sleep 0.3; tr a-z A-Z"
+    script = f"""
+        for wrapper in setsid 'timeout 600'; do
+            $wrapper flock "${{wrapper% *}}.lock" sh -c ': >"$0"; exec sleep 600' "${{wrapper% *}}" &
+        done
+        exec > >(exec timeout 600 sh -c '{reader}' $$)
+        until [ -e reading -a -e setsid -a -e timeout ]; do sleep 0.01; done; echo result
+    """
+    process = run_cli("urgent", "exec", request.id, "--", "bash", "-c", script, input=b"")
+    assert (process.returncode, process.stdout, process.stderr) == (0, b"RESULT\n", b"")
+    for name in ("setsid.lock", "timeout.lock"):
+        assert subprocess.run(["flock", "--nonblock", name, "true"]).returncode == 1
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("wrapper", ["", "timeout 600"])
+def test_step_fails_if_its_filter_times_out(client, wrapper):
+    request = start_request(client, ["sh", "-c", WAIT_SCRIPT], 1)
+    script = f"exec > >(exec {wrapper} flock lock sh -c ': >reading; exec sleep 600'); "
+    script += "until [ -e reading ]; do sleep 0.01; done; echo result"
     process = run_cli("urgent", "exec", request.id, "--", "bash", "-c", script, input=b"")
     assert process.returncode == 74 and b"files may be incomplete" in process.stderr
+    assert subprocess.run(["flock", "-w", str(TIMEOUT_S // 3), "lock", "true"]).returncode == 0
 
 
 def test_last_lines_of_ranks_that_share_a_log_stay_apart(client):

@@ -48,3 +48,18 @@ def test_restart_forgets_the_interruption(cluster):
     assert cluster.get_run(run_id).restart_count == 1
     cluster.report_fields(cluster.get_run(run_id).nodes[0], exit_code=0)
     assert cluster.get_run(run_id).state == "succeeded"
+
+
+@pytest.mark.parametrize(
+    ("notice_s", "signal_target", "expected_state"),
+    [(3599.5, "auto", "interrupted"), (3599.5, "main", "succeeded"), (60, "auto", "succeeded")],
+)
+def test_node_that_is_lost_after_the_warning_may_have_signalled_a_step(
+    cluster, notice_s, signal_target, expected_state
+):
+    run_id, nodes = cluster.start_run("job", 2, is_once=True, notice_s=notice_s, signal_target=signal_target)
+    cluster.agents[nodes[1]].is_muted = True
+    cluster.report_fields(nodes[0], exit_code=0)
+    cluster.run_for(test_supervision.TIMEOUTS.node_timeout_s + 3)
+    job = msgspec.json.decode(msgspec.json.encode(cluster.get_run(run_id)), type=Job)
+    assert (job.state, job.ranks[1].state) == (expected_state, "lost")

@@ -70,6 +70,14 @@ class LeftoverWait:
         names = ", ".join(map(repr, sorted(self._killed_names)[:_MAX_NAME_COUNT]))
         return names and f"background processes were killed after its exit: {names}"
 
+    def list_step_orphans(self) -> set[Orphan]:
+        """A step's rank leads a session. Outside its group, only readers count, and daemons stay alive."""
+        return {
+            orphan
+            for orphan in _list_session_orphans(self._group_id)
+            if _get_group_id(orphan.pid) == self._group_id or self._has_reader(orphan.proc_pid)
+        }
+
     def check_orphans(self, orphans: set[Orphan]) -> None:
         """Call it at `check_at_s`, and whenever a process may have exited."""
         now_s = read_clock_s()
@@ -142,18 +150,15 @@ class LeftoverWait:
         return bool(ends and fields[_STAT_STATE] in (b"R", b"D") and int(fields[STAT_FLAGS]) & PF_FORKNOEXEC)
 
 
-def list_group_orphans(group_id: int) -> set[Orphan]:
-    """Return each member of the process group whose parent is no member."""
-    depth = len(get_status_field(_read_file("self/status"), b"NSpid"))
-    namespace, members = os.readlink("/proc/self/ns/pid"), {}
-    for name in filter(str.isdecimal, os.listdir("/proc")):
-        status = _read_file(f"{name}/status")
-        pids, group_ids, parents = (get_status_field(status, key) for key in (b"NSpid", b"NSpgid", b"PPid"))
-        if group_ids[depth - 1 : depth] == [b"%d" % group_id]:
-            with contextlib.suppress(*GONE_ERRORS, PermissionError):  # /proc may be an outer namespace's.
-                if depth == 1 or os.readlink(f"/proc/{name}/ns/pid") == namespace:
-                    members[int(name)] = (int(pids[depth - 1]), int(parents[0]))
-    return {Orphan(pid, proc_pid) for proc_pid, (pid, parent) in members.items() if parent not in members}
+def _list_session_orphans(session_id: int) -> Iterator[Orphan]:
+    """The caller's parent must be the init, which adopts them. /proc may be an outer namespace's."""
+    own_status = _read_file("self/status")
+    index = len(get_status_field(own_status, b"NSpid")) - 1
+    for proc_pid in _list_children(int(get_status_field(own_status, b"PPid")[0])):
+        pids = get_status_field(_read_file(f"{proc_pid}/status"), b"NSpid") if index else [b"%d" % proc_pid]
+        with contextlib.suppress(ProcessLookupError):
+            if pids and os.getsid(pid := int(pids[index])) == session_id:
+                yield Orphan(pid, proc_pid)
 
 
 def is_exiting(proc_pid: int) -> bool:
@@ -182,15 +187,17 @@ def _get_group_id(pid: int) -> int:
 
 
 def _iterate_tree(proc_pid: int) -> Iterator[int]:
-    yield proc_pid
-    parents = [proc_pid]
-    while parents:
-        parent = parents.pop()
-        with contextlib.suppress(*GONE_ERRORS):
-            for thread_id in os.listdir(f"/proc/{parent}/task"):
-                children = list(map(int, _read_file(f"{parent}/task/{thread_id}/children").split()))
-                parents += children
-                yield from children
+    proc_pids = [proc_pid]
+    while proc_pids:
+        yield (parent := proc_pids.pop())
+        proc_pids += _list_children(parent)
+
+
+def _list_children(proc_pid: int) -> list[int]:
+    with contextlib.suppress(*GONE_ERRORS):
+        paths = [f"{proc_pid}/task/{name}/children" for name in os.listdir(f"/proc/{proc_pid}/task")]
+        return [int(child) for path in paths for child in _read_file(path).split()]
+    return []
 
 
 def _read_stat(proc_pid: int) -> tuple[str, list[bytes]]:

@@ -17,12 +17,7 @@ from nodelease.launch.channel import Channel
 from nodelease.launch.control import LOST_FILES_EXIT_CODE
 from nodelease.launch.environment import RUN_DIGEST_VARIABLE, create_rank_variables, remove_default_devices
 from nodelease.launch.layout import RunContext, describe_exit, describe_rank, select_cpus
-from nodelease.launch.leftovers import (
-    KILLED_READER_ERROR,
-    UNFINISHED_READER_ERROR,
-    LeftoverWait,
-    list_group_orphans,
-)
+from nodelease.launch.leftovers import KILLED_READER_ERROR, UNFINISHED_READER_ERROR, LeftoverWait, Orphan
 from nodelease.launch.messages import (
     Input,
     InputConsumed,
@@ -154,17 +149,20 @@ class StepProcesses:
             self._handle_exit(local_rank, exit_code)
 
     async def _end_process_group(self, group_id: int, exit_code: int) -> LeftoverWait:
-        """A process that has left the group, such as the daemon of an MPI launcher, ends with the run."""
+        """A process that has left the session, such as an MPI launcher's daemon, ends with the run."""
         wait = LeftoverWait(group_id, is_failed_rank=exit_code != 0, input_pipe=self._input_pipe)
+        orphans: set[Orphan] = set()
+        while not wait.is_ended:
+            await asyncio.sleep(wait.check_at_s - read_clock_s())
+            try:
+                # A listing can miss the child of a process that exits meanwhile.
+                wait.check_orphans(orphans := wait.list_step_orphans() or wait.list_step_orphans())
+            except OSError as error:
+                wait.handle_error(error)
+        for orphan in orphans:
+            with contextlib.suppress(OSError):
+                os.killpg(os.getpgid(orphan.pid), signal.SIGKILL)
         with contextlib.suppress(OSError):
-            while not wait.is_ended:
-                await asyncio.sleep(wait.check_at_s - read_clock_s())
-                os.killpg(group_id, 0)  # It raises once the group is empty.
-                try:
-                    # A listing can miss the child of a process that exits meanwhile.
-                    wait.check_orphans(list_group_orphans(group_id) or list_group_orphans(group_id))
-                except OSError as error:
-                    wait.handle_error(error)
             os.killpg(group_id, signal.SIGKILL)
         return wait
 
@@ -207,7 +205,6 @@ class StepProcesses:
             if cpu_indices:
                 os.sched_setaffinity(0, cpu_indices)
             if request.terminal_size is not None:
-                os.setsid()
                 fcntl.ioctl(0, termios.TIOCSCTTY, 0)
 
         with contextlib.ExitStack() as child_stack:
@@ -220,7 +217,7 @@ class StepProcesses:
                 cwd=command.working_directory,
                 env=environment,
                 umask=-1 if umask is None else umask,
-                process_group=0 if request.terminal_size is None else None,
+                start_new_session=True,
                 preexec_fn=prepare_child,
             )
         return process, readers

@@ -227,6 +227,9 @@ def _close_rank(
     else:
         index = run.ranks.pop(name)
     _set_rank_state(ledger, run, index, state)
+    if state == "lost" and record.spec.notice_s and record.spec.signal_target != "main":
+        # The node can no longer report that the warning has reached a step there.
+        record.is_interrupted |= ledger.now_s >= (record.end_time_s or 0.0) - record.spec.notice_s
     if record.spec.is_once and record.rank_states[0] == "exited" and record.exit_codes[0] == 0:
         record.first_failure = None  # The other nodes run no command, in whichever order they report.
     elif state != "killed" and record.exit_codes[index] != 0:
