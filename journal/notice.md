@@ -66,6 +66,12 @@ Three details of a helper were needed:
 A handler's input is no longer protected, so a handler that continues can see an early end of its input. It has had the signal,
 and its run is `interrupted`. The other targets are literal. Slurm, systemd and HTCondor also offer only fixed targets.
 
+A helper can finish on a truncated input: `trap : EXIT; mkfifo p; (cat >out; touch done) <p & exec 3>p; ...` leaves its marker.
+0.5.0 allowed that only with an anonymous pipe or one of ten filters. /proc shows the same for a checkpoint that is written through a
+named pipe, and for `mkfifo p; tee log <p & exec >p`, which must keep working. The attempt is no success.
+
+A node that runs only steps reports its part of the warning itself. If it is lost once the warning is due, the run is `interrupted`.
+
 **Compatibility.** Schedulers and clients of 0.5.0 reject an unknown state, so the record and the JSON body have `failed` and a
 flag. A new agent under an old scheduler reports exit code 75. A stored pilot omits its default target, so `all` became `auto`
 without a migration.
