@@ -22,6 +22,10 @@ new restore. The administrator knows both.
 | **A command writes the id into both directories, and daemons require the file** | Chosen. `doctor` and a restore also compare the two |
 | **`--generation` is required** | Chosen. It must exceed that of every other restore, and of this one once a member has started |
 
+At first an agent started without the file, so an administrator who skipped the command lost every large output. It now refuses to
+start, and its unit retries. The other daemons start, because without the file they only keep data in the store or answer with an
+error, and a scheduler must not depend on a mount.
+
 A late member needs no rule: it starts with an empty disk, and the start gate copies the others' data.
 
 `local up` marks a state directory once, and later only a directory that it creates. Marking at every start would bring the first

@@ -11,6 +11,7 @@ import pytest
 from nodelease import InvalidInputError
 from nodelease.agent.output.staging import MAX_SEGMENT_COUNT, SEGMENT_BYTES
 from nodelease.agent.shared_paths import require_writable_directory
+from nodelease.directory_markers import write_site_id
 from nodelease.pilot.output import read_output
 from nodelease.protocol.attempts import (
     AttemptId,
@@ -247,9 +248,12 @@ def test_hung_output_bounds_the_staged_files_and_delays_no_other_task():
     asyncio.run(run_tasks())
 
 
-@pytest.mark.parametrize("name", ["missing", "file"])
-def test_output_directory_that_is_no_directory_is_rejected(tmp_path, name):
+@pytest.mark.parametrize("name", ["missing", "file", "mount-point", "release-0.5.0"])
+def test_output_directory_that_can_save_no_output_is_rejected(tmp_path, name):
+    write_site_id([tmp_path])
     (tmp_path / "file").touch()
+    (tmp_path / "mount-point").mkdir()
+    (tmp_path / "release-0.5.0/.schedulers").mkdir(parents=True)
     require_writable_directory(str(tmp_path))
     with pytest.raises(InvalidInputError, match=f"output_directory=.*{name}"):
         require_writable_directory(str(tmp_path / name))

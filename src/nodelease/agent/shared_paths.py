@@ -6,6 +6,7 @@ import signal
 import threading
 from collections.abc import Callable, Iterator, Sequence
 
+from nodelease.directory_markers import SITE_ID_NAME
 from nodelease.protocol.errors import InvalidInputError
 
 _TIMEOUT_S = 2.0
@@ -13,7 +14,7 @@ _READ_BYTES = 2**16
 
 
 def require_writable_directory(path: str) -> None:
-    """Reject an `output_directory` that no command can write to. A full or hung file system may recover."""
+    """Reject an `output_directory` that can save no output. A full or hung file system may recover."""
     errors: list[str] = []
     start_thread(lambda: errors.append(_find_error(path))).join(_TIMEOUT_S)
     if any(errors):
@@ -73,11 +74,11 @@ def start_thread(function: Callable[[], None]) -> threading.Thread:
 
 def _find_error(path: str) -> str:
     try:
-        os.stat(os.path.join(path, "."))
+        os.stat(os.path.join(path, SITE_ID_NAME))
         if os.statvfs(path).f_flag & os.ST_RDONLY:
             return " is read-only; mount it read-write"
-    except (FileNotFoundError, NotADirectoryError) as error:
-        return f": {error.strerror}; create or mount it"
+    except (FileNotFoundError, NotADirectoryError):
+        return f" lacks {SITE_ID_NAME}; mount it or, if it is mounted, run `nodelease site mark-directories`"
     except OSError:
         pass  # An outage of the file system, or a squashed root.
     if os.geteuid() != 0 and not os.access(path, os.W_OK | os.X_OK):
