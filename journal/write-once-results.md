@@ -40,5 +40,16 @@ publisher, on ext4, on a host with a load of 49 on 32 cores.
 | Receipts, one at a time | 2.2 ms (3.5) | 88 ms (101) |
 | **Receipts, 16 threads** | 2.3 ms (2.5) | 34 ms (74) |
 
+A batch shares little of that cost, because most of it is not the sync. In 15 alternating calls for 50 results on a loaded host:
+
+| Publisher, 16 threads | Median (maximum) |
+| --- | --- |
+| No receipt | 9.6 ms (14) |
+| Receipts without any sync | 25 ms (44) |
+| **Each receipt synced by its thread** | 34 ms (59) |
+| The receipt's rename before both syncs | 37 ms (44) |
+| All receipts written by one thread, and then synced by 16 | 26 ms (30), but it needs a second pass with its own errors |
+| All receipts written, and then one `syncfs` | 21 ms (191), because it waits for every other writer |
+
 So one directory takes about 1,500 results a second there. The node could write the receipt within the sync that it makes
 anyway. That was not built, because the publisher would still have to write it for agents of 0.5.0.
