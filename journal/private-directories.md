@@ -48,9 +48,10 @@ first had no fix.
 ### The rule
 
 A directory is private or it is not, as with Slurm's `job_container/tmpfs` and systemd's `PrivateTmp`. The three directories
-that nodelease itself knows to be meant as the machine's are compared with the private ones as text, and refused: the working,
+that nodelease itself knows to be meant as the machine's are compared with the private ones, and refused: the working,
 result and payload directory. The node decides, because only it knows the agent's own paths. An urgent request's program check
-asks it before any kill.
+asks it before any kill. A comparison of the text alone let a task succeed in `/scratch`, a link to `/tmp`, and lose its files. So
+each start also resolves the links, in a call that may block. That takes 12 µs for a path of four components on ext4.
 
 The cost is real. A write that 0.5.0 kept because an argument named it is now deleted silently on a site, like any new file
 in `/tmp`. Where people do work in `/tmp`, nothing is hidden: a local cluster shares its machine with the submitter, and the
@@ -59,7 +60,7 @@ script around `slurm exec` may have staged files.
 `shared_paths` are compared with the machine's at each start of a command, because a daemon such as NVIDIA's MPS creates its
 directory late or replaces it. So the init keeps `CAP_SYS_ADMIN` permitted. Both ends of a mount are descriptors, because the
 owner can replace a path by a symbolic link. The comparison uses `statx` with `AT_STATX_DONT_SYNC`, because `fstat` of a hung
-mount point would block the init. Only the agent resolves links, at its start.
+mount point would block the init. Only the agent resolves their links, at its start.
 
 Without a private directory there is no mount point for `TMPDIR`, and the run directory's path is too long for a Unix socket.
 So it is a directory in the machine's `/tmp`. A local cluster's agents end by SIGKILL and delete nothing, so their directories

@@ -11,6 +11,9 @@ import pytest
 
 from nodelease import Client, Executor, InvalidInputError, NodeleaseError, TaskSpec
 from nodelease.agent.containment.private_paths import PrivatePaths
+from nodelease.config import load_site_config
+from nodelease.directory_markers import SITE_ID_NAME
+from nodelease.local.cluster import LocalCluster
 from nodelease.local.state_directory import delete_paths
 from nodelease.result_directories import STAGING_VARIABLE
 from tests.agent.harness import TIMEOUT_S, open_site
@@ -74,7 +77,10 @@ async def test_nothing_that_a_command_names_makes_the_machines_entry_visible(sit
 @with_agent
 async def test_private_working_or_result_directory_is_refused(site, path):
     pilot, script = await site.grant_to_pilot(1), f"touch {site.work_directory}/started"
+    (link := site.work_directory / "scratch").symlink_to("/tmp")
     cases = [
+        (f"working_directory='{link}'", {"working_directory": str(link)}),
+        (f"result_directory='{link}/a'", {"environment": {STAGING_VARIABLE: f"{link}/a/.attempts-p"}}),
         ("working_directory='/tmp'", {"working_directory": "/tmp"}),
         (f"working_directory='{create_directory(path)}'", {"working_directory": str(path)}),
         (f"result_directory='{path}'", {"environment": {STAGING_VARIABLE: f"{path}/.attempts-p"}}),
@@ -85,6 +91,15 @@ async def test_private_working_or_result_directory_is_refused(site, path):
         assert (outcome.exit_code, outcome.node_error, outcome.is_directory_missing) == (127, "", False)
         assert f"{expected_subject} is in this node's private /tmp" in outcome.stderr.inline.decode()
     assert not (site.work_directory / "started").exists()
+
+
+@with_agent
+async def test_init_lists_no_private_directory(site):
+    """With many files, a listing would delay the outcomes past a reclaim, and finished tasks would repeat."""
+    pilot, paths = await site.grant_to_pilot(1), " ".join(DIRECTORIES)
+    await run_script(pilot, 1, f"touch -a -d @1 {paths}")
+    await run_script(pilot, 2, "true")
+    assert (await run_script(pilot, 3, f"stat -c %X {paths}")).split() == ["1"] * len(DIRECTORIES)
 
 
 def test_shared_path_is_the_machines_current_entry(path):
@@ -165,6 +180,18 @@ def test_local_cluster_hides_nothing_and_deletes_its_tmpdir(start_cluster, path,
     assert not any(map(os.path.lexists, [*paths.split(), "/".join(str(temporary_path).split("/")[:3])]))
 
 
+@pytest.mark.parametrize("is_upgraded", [True, False])
+def test_local_cluster_drops_only_the_private_directory_of_its_former_release(start_cluster, is_upgraded):
+    """Release 0.5.0 has written this setting into every site.toml, and no site id."""
+    cluster = start_cluster(1, 1, replicas=1, node={"private_directories": ["/dev/shm"]})
+    cluster.stop()
+    for marker_path in cluster.state_directory.glob(f"*/{SITE_ID_NAME}") if is_upgraded else ():
+        marker_path.unlink()
+    with LocalCluster.create(cluster.state_directory):
+        directories = load_site_config(cluster.site_config_path).node.private_directories
+    assert list(directories) == ([] if is_upgraded else ["/dev/shm"])
+
+
 def test_site_refuses_private_directories_through_each_interface(start_cluster, path, tmp_path):
     cluster = start_cluster(1, 1, replicas=1, node={"private_directories": list(DIRECTORIES)})
     error_text = f"_directory='{create_directory(path)}' is in this node's private /tmp"
@@ -175,8 +202,12 @@ def test_site_refuses_private_directories_through_each_interface(start_cluster, 
         )
         assert client.wait_for_tasks("tomo", timeout_s=TIMEOUT_S).counts["failed"] == 1
         assert f"result{error_text}" in client.read_task_logs("tomo", 1, stream="stderr").decode()
-        with pytest.raises(InvalidInputError, match=f"working{error_text}.*no task was killed"):
-            client.request_urgent(["true"], nodes=1, deadline_s=60, walltime_s=60, working_directory=path)
+        (link := tmp_path / "scratch").symlink_to(path)
+        for directory in (path, link):
+            with pytest.raises(InvalidInputError, match=f"'{directory}' is in .* /tmp.*no task was killed"):
+                client.request_urgent(
+                    ["true"], nodes=1, deadline_s=60, walltime_s=60, working_directory=directory
+                )
     options = {"working_directory": tmp_path, "payload_directory": path}
     with (
         Executor("tomo", cluster.client_config_path, **options) as executor,

@@ -13,7 +13,6 @@ from nodelease.agent.account import Account
 from nodelease.agent.containment.private_paths import PrivatePaths
 from nodelease.agent.forking import fork_detached_child
 from nodelease.program_lookup import explain_missing_program
-from nodelease.protocol.limits import truncate_text
 from nodelease.protocol.node import ProgramAnswer, ProgramQuery
 
 MAX_CHILD_COUNT = 4
@@ -32,9 +31,6 @@ class ProgramQueries:
 
     def start_lookup(self, query: ProgramQuery) -> None:
         """Send no answer if the lookup is inconclusive. The leader does not depend on one."""
-        if error := self._private_paths.explain_private_path("working_directory", query.working_directory):
-            self._send_answer(ProgramAnswer(query.id, truncate_text(error)))
-            return
         if self._child_count >= MAX_CHILD_COUNT:
             self._queue.append((time.monotonic() + LOOKUP_TIMEOUT_S, query))
             return
@@ -42,7 +38,9 @@ class ProgramQueries:
             reader, writer = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
             stack.callback(os.close, reader)
             try:
-                pid = fork_detached_child(b"nl-lookup", writer, lambda: _write_answer(query, writer))
+                pid = fork_detached_child(
+                    b"nl-lookup", writer, lambda: _write_answer(query, self._private_paths, writer)
+                )
             finally:
                 os.close(writer)
             pidfd = linux.open_pidfd(pid)
@@ -70,7 +68,7 @@ class ProgramQueries:
                 self.start_lookup(query)
 
 
-def _write_answer(query: ProgramQuery, writer: int) -> None:
+def _write_answer(query: ProgramQuery, private_paths: PrivatePaths, writer: int) -> None:
     signal.signal(signal.SIGALRM, signal.SIG_DFL)
     signal.alarm(LOOKUP_TIMEOUT_S)
     account = Account(query.user)
@@ -79,5 +77,6 @@ def _write_answer(query: ProgramQuery, writer: int) -> None:
         return
     search_path = os.environ.get("PATH", os.defpath) if query.search_path is None else query.search_path
     with contextlib.suppress(OSError, ValueError):
-        error = explain_missing_program(query.program, query.working_directory, search_path)
+        error = private_paths.explain_private_path("working_directory", query.working_directory)
+        error = error or explain_missing_program(query.program, query.working_directory, search_path)
         os.write(writer, error.encode(errors="replace")[:MAX_ANSWER_BYTES] if error else _FOUND)

@@ -258,6 +258,8 @@ class LocalCluster:
             state.write_manifest(manifest)
             log_paths = [state.get_log_path(daemon.name) for daemon in topology.list_daemons()]
             delete_paths([*self._list_entries_without_logs(), *log_paths])
+        elif not state.is_marked:
+            configuration.replace_former_node_defaults(state)
         state.create_subdirectories()
         if not manifest.is_initialized:
             configuration.create_config_files(state, topology.list_daemons())

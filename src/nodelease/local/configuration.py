@@ -96,6 +96,12 @@ def add_node_defaults(state: StateDirectory) -> None:
     )
 
 
+def replace_former_node_defaults(state: StateDirectory) -> None:
+    """Release 0.5.0 stored a private /dev/shm, but showed the entries that a command named."""
+    if list(load_site_config(state.site_config_path).node.private_directories) == ["/dev/shm"]:
+        update_site_config(state, node=_ONE_MACHINE_NODE_SETTINGS)
+
+
 def create_cluster_certificates(
     state: StateDirectory, daemons: Sequence[Daemon], external_agent_names: Sequence[str] = ()
 ) -> None:

@@ -67,11 +67,15 @@ class StateDirectory:
             *self.subdirectories,
         ]
 
+    @property
+    def is_marked(self) -> bool:
+        """False until the first start by a release after 0.5.0."""
+        return (self.data_directory / SITE_ID_NAME).exists()
+
     def create_subdirectories(self) -> None:
         """Mark the shared directories once, and later only a new one: an existing one may lack its mount."""
-        is_marked = (self.data_directory / SITE_ID_NAME).exists()
         shared_directories = (self.output_directory, self.archive_directory)
-        unmarked_directories = [path for path in shared_directories if not (is_marked and path.exists())]
+        unmarked_directories = [path for path in shared_directories if not (self.is_marked and path.exists())]
         for directory in self.subdirectories:
             directory.mkdir(mode=0o700, exist_ok=True)
         write_site_id([*unmarked_directories, self.data_directory])

@@ -26,10 +26,8 @@ class Environments:
         self._tmpdir = tmpdir
         self._defaults: dict[tuple[Inheritance | None, tuple[str, ...]], EncodedVariables] = {}
 
-    def prepare_directories(self, command: Command) -> None:
-        """Raise ValueError if `command` depends on a private directory, or OSError if a mount fails."""
-        if self._settings.private_paths.directories:
-            self._settings.private_paths.validate_command(command)
+    def prepare_directories(self) -> None:
+        """Raise OSError if a mount fails."""
         if self._directories is not None:
             self._directories.mount_shared_entries()
 

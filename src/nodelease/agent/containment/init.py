@@ -108,7 +108,7 @@ class _Init:
         self._accounts = AccountSwitch(self._threads, self._handle_account)
         self._pipes = OutputPipes(staging, settings.output_directory, channel, poller)
         self._supervisor = Supervisor(channel, poller, table, self._pipes, settings.spool, cgroups)
-        spawner = Spawner(self._threads, table, cgroups)
+        spawner = Spawner(self._threads, table, cgroups, settings.namespaces.private_paths)
         self._starter = Starter(self._supervisor, self._accounts, spawner, self._pipes, self._environments)
         self._commands: deque[AgentToInit] = deque()
         self._notice: Notice | None = None  # Until each main process has stopped, or its timeout.

@@ -1,4 +1,4 @@
-"""Which paths are private to a grant. It accesses no file."""
+"""Which paths are private to a grant."""
 
 import os
 from collections.abc import Iterable
@@ -25,9 +25,14 @@ class PrivatePaths:
         return cls(directories, frozenset(filter(None, entries)))
 
     def explain_private_path(self, parameter: str, path: str) -> str | None:
-        """Return the error for a directory that its user expects to be the machine's, if it is private."""
-        entry = _find_entry(self.directories, _normalize_path(path))
-        if entry is None or entry in self.shared_entries:
+        """Return the error for a directory that its user expects to be the machine's, if it is private.
+
+        It follows symbolic links, so it may block.
+        """
+        if not self.directories:
+            return None
+        entry = self._find_private_entry(path) or self._find_private_entry(os.path.realpath(path))
+        if entry is None:
             return None
         return (
             f"{parameter}={path!r} is in this node's private {entry[0]}, which is empty at the start of a "
@@ -35,7 +40,7 @@ class PrivatePaths:
         )
 
     def validate_command(self, command: Command) -> None:
-        """Raise ValueError if the working, result or payload directory of `command` is private."""
+        """Raise ValueError if the working, result or payload directory is private. It may block."""
         paths = {
             "working_directory": command.working_directory,
             "result_directory": os.path.dirname(command.environment.get(STAGING_VARIABLE, "")),
@@ -44,6 +49,10 @@ class PrivatePaths:
         for parameter, path in paths.items():
             if path and (error := self.explain_private_path(parameter, path)):
                 raise ValueError(error)
+
+    def _find_private_entry(self, path: str) -> Entry | None:
+        entry = _find_entry(self.directories, _normalize_path(path))
+        return None if entry in self.shared_entries else entry
 
 
 def _normalize_path(path: str) -> str:

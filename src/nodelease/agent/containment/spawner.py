@@ -17,6 +17,7 @@ from nodelease.agent.containment.attempt_directory import prepare_attempt
 from nodelease.agent.containment.call_threads import Call, CallThreads
 from nodelease.agent.containment.cgroups import ContainmentCgroups
 from nodelease.agent.containment.posix_spawn import EncodedVariables, spawn_process
+from nodelease.agent.containment.private_paths import PrivatePaths
 from nodelease.agent.containment.process_table import ProcessTable
 from nodelease.agent.containment.revalidations import OptionalRevalidations, Revalidation
 from nodelease.agent.descriptor_limit import DescriptorLimit
@@ -62,11 +63,16 @@ class Spawn(Struct, eq=False):
 
 class Spawner:
     def __init__(
-        self, threads: CallThreads, process_table: ProcessTable, cgroups: ContainmentCgroups | None
+        self,
+        threads: CallThreads,
+        process_table: ProcessTable,
+        cgroups: ContainmentCgroups | None,
+        private_paths: PrivatePaths,
     ) -> None:
         self._threads = threads
         self._process_table = process_table
         self._cgroups = cgroups
+        self._private_paths = private_paths
         self._revalidations = OptionalRevalidations(threads)
         self._descriptor_limit = DescriptorLimit()
         self._cgroup_context = contextlib.ExitStack()
@@ -78,13 +84,14 @@ class Spawner:
         if not spawn.command.argv:
             spawn.on_end(ValueError("argv is empty"))
         elif "/" in spawn.command.argv[0] and not (
-            spawn.start.stale_directories or spawn.start.result_target
+            spawn.start.stale_directories or spawn.start.result_target or self._private_paths.directories
         ):
             self._submit_spawn(spawn, spawn.command.argv[0], None)
         else:
             revalidations = self._revalidations.start_revalidations(spawn.start.optional_directories)
             self._threads.submit_function(
-                partial(_prepare_files, spawn, revalidations), partial(self._submit_spawn, spawn)
+                partial(_prepare_files, spawn, revalidations, self._private_paths),
+                partial(self._submit_spawn, spawn),
             )
 
     def _submit_spawn(self, spawn: Spawn, path: str, error: Exception | None) -> None:
@@ -164,12 +171,13 @@ def _call_spawn(spawn: Spawn) -> int:
             os.sched_setaffinity(0, affinity)
 
 
-def _prepare_files(spawn: Spawn, revalidations: list[Revalidation]) -> str:
+def _prepare_files(spawn: Spawn, revalidations: list[Revalidation], private_paths: PrivatePaths) -> str:
     """Return the path of the program."""
     start = spawn.start
     revalidate_directories(each for each in start.stale_directories if each not in start.optional_directories)
     for revalidation in revalidations:
         revalidation.wait_for_end()
+    private_paths.validate_command(spawn.command)
     if start.result_target is not None:
         try:
             replacement = prepare_attempt(

@@ -78,7 +78,7 @@ class Starter:
             if account_error is not None:
                 raise account_error
             command, descriptors = start.command, {1: writers[0], 2: writers[1]}
-            self._environments.prepare_directories(command)
+            self._environments.prepare_directories()
             if (checkpoint_pipe := supervisor.outcomes.checkpoint_pipe) is not None:
                 checkpoint_pipe.add_variable(command.environment)
             if command.worker_request is not None and self._grant.queue_id:
