@@ -3,6 +3,7 @@
 import math
 import random
 from collections import Counter, defaultdict, deque
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -11,6 +12,7 @@ from hypothesis import strategies as st
 
 from nodelease.launch.layout import Step, expand_node_list, select_cpus, select_share
 from nodelease.launch.line_buffer import MAX_LINE_BYTES, LineBuffer
+from nodelease.launch.step_processes import StepProcesses
 from nodelease.launch.world import World
 from nodelease.protocol.host_lists import format_ordered_host_list, get_sort_key
 from nodelease.protocol.launch import TREE_FANOUT, list_neighbor_indices, list_peer_indices
@@ -159,7 +161,11 @@ def test_only_the_rank_of_the_cause_gives_the_exit_code(later_node_index):
     tree.deliver_messages()
     tree.worlds[1].handle_exit(0, 7, 0.1)
     tree.run_timers()
-    assert [world.get_cause_exit_code() for world in tree.worlds] == [0, 0, 3]
+    messages = []
+    processes = SimpleNamespace(_channel=SimpleNamespace(send=messages.append), _signal_ranks=lambda _: None)
+    for world in tree.worlds:
+        StepProcesses._handle_world_failure(processes, world)
+    assert [message.exit_code for message in messages] == [0, 0, 3]
 
 
 @UNTIMED_SETTINGS
