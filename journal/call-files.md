@@ -17,6 +17,10 @@ entries in a zip file, 200 calls took 7 s instead of 0.5 s. A tar file, a C libr
 | Exit normally when the worker becomes idle | Not built. The exit could come after the next run's start, and a reclaim leaves no time for it |
 | Fail the call, and name the file | Chosen. It reads descriptors only, so it covers every library |
 
+**Cost.** None was measurable. In three alternating rounds of `benchmarks/functions.py` (2 nodes with 4 slots, on 4 cores of a
+shared host), 10,000 empty calls took 5.9 to 7.4 s, median 6.7 s, and on 0.5.0 6.9 to 9.5 s, median 7.7 s. That compares whole
+releases, not the check alone.
+
 **Exemptions.** A `logging` handler flushes each record, and nearly every program has one. `allowed_open_files` serves the
 rest, such as a cached SQLite connection. It is an option of the executor, because the file may belong to a library.
 Exempting locked files was rejected: HDF5 locks a file whose metadata is still in memory.

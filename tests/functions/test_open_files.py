@@ -10,6 +10,7 @@ import logging.handlers
 import lzma
 import os
 import re
+import resource
 import sqlite3
 import sys
 import tarfile
@@ -229,6 +230,19 @@ def test_logging_handler_keeps_its_file_and_loses_no_record(executor, tmp_path, 
     for count, row in enumerate("ab", 1):
         executor.submit(log_row, row).result(TIMEOUT_S)
         assert (tmp_path / "rows").read_text().split() == list("ab"[:count])
+
+
+def test_record_that_a_handler_cannot_write_fails_only_its_call(executor, tmp_path):
+    """`logging` only prints the error, and the record stays in the file's buffer."""
+
+    def log_row():
+        logging.root.addHandler(logging.FileHandler(tmp_path / "rows"))
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1, 1))
+        logging.warning("row")
+
+    with pytest.raises(OSError, match="File too large"):
+        executor.submit(log_row).result(TIMEOUT_S)
+    assert executor.submit(abs, -1).result(TIMEOUT_S) == 1
 
 
 @pytest.mark.parametrize("printer", ["logger_of_dev_stderr", "printf"])

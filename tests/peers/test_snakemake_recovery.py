@@ -10,9 +10,11 @@ import subprocess
 import sys
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from nodelease import Client
+from nodelease.integrations.snakemake_updates import REFUSED_UPDATE_EXIT_CODE, UpdatedOutput
 from nodelease.verify.waiting import wait_until
 
 TIMEOUT_S = 120
@@ -394,3 +396,13 @@ rule add_row:
             subprocess.run([*workflow.command, *options], check=True)
     workflow.client.wait_for_tasks(workflow.pilot, timeout_s=TIMEOUT_S)
     assert read_words("rows") == ["old", "first", "second"]
+
+
+@pytest.mark.parametrize("changed_index", [0, 1])
+def test_job_is_refused_whichever_of_its_outputs_may_have_changed(tmp_path, changed_index):
+    outputs = [UpdatedOutput(str(tmp_path), name) for name in ("rows", "columns")]
+    arguments = [msgspec.json.encode([output]) for output in outputs]
+    command = [sys.executable, "-m", UpdatedOutput.__module__, *arguments]
+    subprocess.run(command, check=True)
+    outputs[changed_index].backup_path.mkdir(parents=True)
+    assert subprocess.run(command).returncode == REFUSED_UPDATE_EXIT_CODE
