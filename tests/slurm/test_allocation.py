@@ -6,7 +6,10 @@ import time
 import pytest
 
 from nodelease.cli.main import run_command
+from nodelease.config import load_site_config
+from nodelease.directory_markers import list_shared_directories, read_site_id
 from nodelease.integrations.slurm.allocation import SlurmAllocation, parse_time_left
+from nodelease.integrations.slurm.state import JobStateDirectory
 
 
 @pytest.mark.parametrize(
@@ -29,3 +32,11 @@ def test_exec_outside_job_names_variable(tmp_path, monkeypatch, capsys):
     assert run_command(["slurm", "exec", f"--state-dir={tmp_path}/state", "--", "true"]) == 2
     assert "SLURM_JOB_ID" in capsys.readouterr().err
     assert not (tmp_path / "state").exists()
+
+
+def test_job_hides_no_directory_and_marks_its_shared_ones(tmp_path):
+    """The batch script may have staged files in /tmp, and an agent does not start without the site's id."""
+    (state := JobStateDirectory(tmp_path)).write_configuration(1)
+    config = load_site_config(state.site_config_path)
+    assert not config.node.private_directories
+    assert read_site_id(list_shared_directories(config))
