@@ -26,6 +26,16 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Store member {{ $labels.member }} is down or cut off; see `nodelease store status`."}
+      - alert: NodeleaseSlowStoreDisk
+        expr: max by (member) (nodelease_store_member_slow_disk) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of store member {{ $labels.member }} is much slower than its peers'."}
+      - alert: NodeleaseFaultyReplica
+        expr: max by (replica, part) (nodelease_replica_fault) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Scheduler {{ $labels.replica }} has a fault toward the {{ $labels.part }}; see `nodelease status`."}
       - alert: NodeleaseCertificateExpires
         expr: nodelease_certificate_expiry_timestamp_seconds - time() < 90 * 86400
         labels: {severity: warning}

@@ -15,6 +15,7 @@ from nodelease.verify.waiting import wait_until
 
 IS_AVAILABLE = os.geteuid() == 0 and os.path.exists("/dev/fuse") and bool(ctypes.util.find_library("fuse3"))
 SKIP_REASON = "a FUSE mount needs root, /dev/fuse and libfuse3"
+_SYNC_DELAY_NAME = ".sync_delay_s"
 _STAT_FIELDS = ("st_mode", "st_nlink", "st_uid", "st_gid", "st_size")
 
 
@@ -31,6 +32,9 @@ class SlowFileSystem:
             target.mkdir() if source.is_dir() else target.write_bytes(source.read_bytes())
         path.rename(f"{path}.replaced")
         path.symlink_to(self.mount_point)
+
+    def set_sync_delay(self, delay_s):
+        (self.backing_directory / _SYNC_DELAY_NAME).symlink_to(str(delay_s))
 
     def pause_server(self):
         """Block every operation, as on a hard NFS mount whose server is down."""
@@ -78,6 +82,10 @@ def serve_file_system(mount_point, root, delay_s, flush_delay_s):
         status = os.lstat(root + path)
         return {name: getattr(status, name) for name in _STAT_FIELDS}
 
+    def sync_file(*_):
+        with contextlib.suppress(FileNotFoundError):
+            time.sleep(float(os.readlink(f"{root}/{_SYNC_DELAY_NAME}")))
+
     functions = {
         "getattr": get_attributes,
         "readdir": lambda path, _: os.listdir(root + path),
@@ -93,7 +101,7 @@ def serve_file_system(mount_point, root, delay_s, flush_delay_s):
         "read": lambda _, size, offset, descriptor: os.pread(descriptor, size, offset),
         "write": lambda _, data, offset, descriptor: os.pwrite(descriptor, data, offset),
         "flush": lambda *_: time.sleep(flush_delay_s),
-        "fsync": lambda *_: None,
+        "fsync": sync_file,
         "fsyncdir": lambda *_: None,
         "release": lambda _, descriptor: os.close(descriptor),
     }

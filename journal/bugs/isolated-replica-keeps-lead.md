@@ -12,4 +12,4 @@ A resignation after a timeout would cause a failover every few seconds of a main
 **Open.** Counting reports in place of connections would save TCP's 15 s, but replicas would then take turns while the agents are paused. It was not built.
 `test_replica_that_is_cut_off_before_its_election_resigns_within_a_deadline` shows the delay, and is expected to fail.
 
-**Tests.** `faults/isolated_replica_keeps_lead`, which fails on 0.4.0, and `tests/scheduler/test_agent_counts.py`.
+**Tests.** `faults/isolated_replica_keeps_lead`, which fails on 0.4.0, and `tests/simulation/test_leadership.py`.

@@ -13,4 +13,4 @@ The leader resigns after three new reports if it has had no call meanwhile.
 **Cost.** A new key in the store, `unreachable_leader`, which an idle leader reads once a second. A leader that some client
 still calls every few seconds, such as one on its own machine, keeps the lead: that rule keeps an overload from deposing it.
 
-**Tests.** `tests/reproductions/faults/leader_without_clients_keeps_lead.py`, `tests/scheduler/test_client_reachability.py`.
+**Tests.** `tests/reproductions/faults/leader_without_clients_keeps_lead.py`, `tests/simulation/test_leadership.py`.

@@ -17,7 +17,6 @@ from nodelease import (
 )
 from nodelease.api.endpoints import create_response, read_body
 from nodelease.certificates import create_certificates
-from nodelease.client.session import FAILOVER_TIME_S
 from nodelease.client.transport import get_address
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.inheritance import unpack_variables
@@ -114,32 +113,6 @@ def test_call_passes_dead_frozen_and_electing_replicas_then_remembers_leader(moc
     redirect_count = len(redirects)
     assert client.list_nodes() == []
     assert len(redirects) == redirect_count > 0
-
-
-def start_server_with_a_late_first_answer(mock_api, arrival_times_s):
-    async def read_clock(request):
-        arrival_times_s.append(read_clock_s())
-        await asyncio.sleep(0.6 if len(arrival_times_s) == 1 else 0)
-        raise NotFoundError("the test ends here")
-
-    return mock_api.start_server(web.get("/v1/clock", read_clock))
-
-
-def test_only_scheduler_is_retried_without_waiting_for_a_failover(mock_api, create_client, monkeypatch):
-    monkeypatch.setattr("nodelease.client.session.FAILOVER_TIME_S", 3600)
-    client = create_client(start_server_with_a_late_first_answer(mock_api, []))
-    with pytest.raises(NotFoundError):
-        client.request_urgent(["true"], nodes=1, deadline_s=60, walltime_s=1)
-
-
-def test_silent_leader_is_not_retried_before_a_failover_can_end(mock_api, create_client):
-    arrival_times_s = []
-    leader = start_server_with_a_late_first_answer(mock_api, arrival_times_s)
-    client = create_client(leader, mock_api.reserve_closed_port())
-    sent_at_s = read_clock_s()
-    with pytest.raises(NotFoundError):
-        client.request_urgent(["true"], nodes=1, deadline_s=60, walltime_s=1)
-    assert len(arrival_times_s) == 1 or arrival_times_s[1] >= sent_at_s + FAILOVER_TIME_S
 
 
 def test_unavailable_error_names_each_replica_and_its_failure(mock_api, create_client):
@@ -280,10 +253,14 @@ def test_urgent_request_keeps_id_and_first_send_time_when_leader_freezes(mock_ap
         specs.append(await read_body(request, UrgentSpec))
         return create_response(create_answer(specs[-1], "granted" if len(specs) >= 3 else "pending"))
 
-    client = create_client(
-        mock_api.start_server(web.get("/v1/clock", read_clock), web.post("/v1/urgent", freeze)),
-        mock_api.start_server(web.get("/v1/clock", read_clock), web.post("/v1/urgent", answer)),
+    leader_route = create_route(
+        "GET", "/v1/leader", lambda _: LeaderAddress(get_address(endpoints[bool(specs)]))
     )
+    endpoints = [
+        mock_api.start_server(web.get("/v1/clock", read_clock), web.post("/v1/urgent", handler), leader_route)
+        for handler in (freeze, answer)
+    ]
+    client = create_client(*endpoints)
     assert client.request_urgent(["true"], nodes=1, deadline_s="1m", walltime_s=1).status == "granted"
     assert all(spec == specs[0] for spec in specs)
     assert 0 < clock_request_times_s[0] + CLUSTER_CLOCK_OFFSET_S - specs[0].sent_cluster_time_s < 30
@@ -318,19 +295,71 @@ def test_urgent_request_leaves_a_silent_leader_once_a_follower_knows_another(
     assert watched_addresses[:3] == [get_address(silent)] * 3
 
 
-def test_urgent_request_awaits_the_answer_of_a_leader_that_was_slow_before(mock_api, create_client):
-    # The first poll times out after 1.6 s. The leader answers its retry, and is then as slow again.
-    responses = iter([(3600, "pending"), (0, "pending"), (1.9, "refused")])
+@pytest.mark.parametrize("has_follower", [False, True])
+@pytest.mark.parametrize("is_urgent", [False, True])
+def test_call_that_a_busy_leader_still_serves_is_not_repeated(
+    mock_api, create_client, monkeypatch, has_follower, is_urgent
+):
+    monkeypatch.setattr("nodelease.client.runs.MAX_RESPONSE_TIMEOUT_S", 0.5)
+    monkeypatch.setattr("nodelease.client.runs.URGENT_LONG_POLL_S", 0.1)
+    paths = []
 
-    async def answer(request):
-        spec = await read_body(request, UrgentSpec)
-        delay_s, status = next(responses, (3600, "pending"))
-        await asyncio.sleep(delay_s)
-        return create_response(create_answer(spec, status))
+    async def answer_late(request):
+        paths.append(request.path)
+        await asyncio.sleep(1.5 if len(paths) <= 2 else 0)
+        if request.path == "/v1/urgent":
+            return create_response(create_answer(await read_body(request, UrgentSpec), "granted"))
+        return create_response(ClockReading(0.0) if request.path == "/v1/clock" else [])
 
-    routes = web.get("/v1/clock", read_slow_clock), web.post("/v1/urgent", answer)
-    client = create_client(mock_api.start_server(*routes))
-    assert client.request_urgent(["true"], nodes=1, deadline_s=10, walltime_s=1).status == "refused"
+    leader = mock_api.start_server(web.route("*", "/{path:.*}", answer_late))
+
+    async def find_leader(_):
+        await asyncio.sleep(0.2)
+        return create_response(LeaderAddress(get_address(leader)))
+
+    follower = mock_api.start_server(web.get("/v1/leader", find_leader), create_redirect(lambda: leader))
+    client = create_client(leader, *[follower][:has_follower], timeout_s=120)
+    if is_urgent:
+        assert client.request_urgent(["true"], nodes=1, deadline_s=60, walltime_s=1).status == "granted"
+    else:
+        assert client.list_nodes() == []
+    assert paths == (["/v1/clock", "/v1/urgent"] if is_urgent else ["/v1/nodes"])
+
+
+def test_ordinary_call_leaves_a_silent_leader_once_a_follower_knows_another(mock_api, create_client):
+    async def freeze(_):
+        await asyncio.Event().wait()
+
+    successor = mock_api.start_server(
+        create_route("GET", "/v1/leader", lambda _: LeaderAddress(get_address(successor))),
+        create_route("GET", "/v1/nodes", lambda _: []),
+    )
+    client = create_client(mock_api.start_server(web.get("/v1/nodes", freeze)), successor, timeout_s=36000)
+    assert client.list_nodes() == []
+
+
+@pytest.mark.parametrize("failure", ["refusal", "reset", "certificate"])
+def test_follower_is_asked_for_a_relay_after_any_failure(mock_api, create_client, failure):
+    direct_calls = []
+
+    async def reset_connection(request):
+        direct_calls.append(request.path)
+        request.transport.abort()
+        return web.Response()
+
+    async def relay_or_redirect(request):
+        if request.query.get("relay_to") != get_address(leader):
+            raise web.HTTPTemporaryRedirect(leader + request.path)
+        return create_response([])
+
+    leader = mock_api.start_server(web.get("/v1/nodes", reset_connection))
+    if failure == "refusal":
+        leader = mock_api.reserve_closed_port()
+    elif failure == "certificate":  # It does not have this name for the same address.
+        leader = leader.replace("127.0.0.1", "localhost")
+    follower = mock_api.start_server(web.get("/v1/nodes", relay_or_redirect))
+    assert create_client(leader, follower).list_nodes() == []
+    assert bool(direct_calls) == (failure == "reset")
 
 
 @pytest.mark.parametrize("failure", ["dead", "frozen", "pending"])

@@ -9,6 +9,7 @@ from nodelease.config import load_site_config
 from nodelease.protocol.resources import Principal
 from nodelease.scheduler.api import health
 from nodelease.scheduler.api.metrics import Metrics
+from nodelease.scheduler.service.replica import Replica
 from tests.scheduler.harness import Cluster
 from tests.waiting import poll_until
 
@@ -33,7 +34,7 @@ def test_replica_warns_of_the_certificates_of_the_other_replicas(start_cluster, 
     config = load_site_config(start_cluster(1, 1, replicas=3).site_config_path)
     monkeypatch.setattr(health, "PROBE_INTERVAL_S", 0.1)
     monkeypatch.setattr(health, "EXPIRY_WARNING_PERIOD", datetime.timedelta(days=1000))
-    monitor = health.Health(config, "scheduler1", Mock(channels=[]), None)
+    monitor = health.Health(Replica(config, "scheduler1", Mock(channels=[])), None)
 
     def count_warnings():
         warnings = monitor.list_warnings(Principal("user", "viewer"))

@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from nodelease.config import Timeouts
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.ownership.invariants import InvariantError
 from nodelease.scheduler.ownership.states import Fenced, Owned
@@ -68,33 +67,3 @@ def test_reclaim_that_release_0_3_1_stored_without_a_cause_is_withdrawn(cluster)
     cluster.elect_leader()
     cluster.advance_time(20)
     assert cluster.agents["n00"].epoch == epoch
-
-
-@pytest.mark.parametrize(
-    ("silent_count", "disconnected_count", "is_partitioned"),
-    [(4, 0, False), (5, 0, True), (4, 1, True), (0, 9, False)],
-)
-def test_leader_resigns_when_silence_leaves_it_a_minority(
-    monkeypatch, silent_count, disconnected_count, is_partitioned
-):
-    monkeypatch.setattr("tests.scheduler.harness.TIMEOUTS", Timeouts())
-    cluster = Cluster(9)
-    names = list(cluster.agents)[silent_count:]
-    for _ in range(4):
-        cluster.advance_time(4)
-        for name in names:
-            cluster.send_report(name)
-    for name in names[:disconnected_count]:
-        cluster.scheduler.handle_agent_disconnect(name, cluster.now_s)
-    assert cluster.scheduler.ledger.is_partitioned == is_partitioned
-
-
-@pytest.mark.parametrize(("silent_count", "is_partitioned"), [(9, True), (8, False)])
-def test_leader_resigns_early_if_a_request_finds_every_node_silent(silent_count, is_partitioned):
-    cluster = Cluster(9)
-    cluster.advance_time(1)
-    for agent in list(cluster.agents.values())[:silent_count]:
-        agent.is_muted = True
-    cluster.request_urgent(2, deadline_s=5)
-    cluster.advance_time(2)
-    assert cluster.scheduler.ledger.is_partitioned == is_partitioned

@@ -105,7 +105,7 @@ def test_unreachable_victims_get_substitutes_before_the_stall_timeout(node_count
     request_id = cluster.request_urgent(node_count)
     cluster.advance_time(0.3 if lost_count > 1 else 0.11)
     assert len(cluster.list_nodes_of(f"urgent:{request_id}")) == node_count
-    assert not cluster.scheduler.ledger.is_partitioned
+    assert cluster.scheduler.ledger.isolation_check is None
 
 
 def test_unreachable_victim_is_replaced_while_the_others_still_make_progress():
@@ -147,16 +147,17 @@ def test_node_that_is_known_to_be_emptying_keeps_its_timeout_without_an_acknowle
     assert cluster.get_run(request_id).nodes == ["n01", "n02"]
 
 
-def test_isolated_leader_resigns_and_takes_no_substitutes():
+def test_isolated_leader_takes_no_substitutes():
     cluster = create_cluster(40, 40)
     cut_off_nodes(cluster, cluster.agents)
     request_id = cluster.request_urgent(12, deadline_s=5)
-    cluster.advance_time(0.4)
-    assert cluster.scheduler.ledger.is_partitioned
+    cluster.advance_time(0.2)
+    assert cluster.scheduler.ledger.isolation_check is not None
+    cluster.advance_time(0.5)
     assert count_victims(cluster, request_id) == 12
 
 
-def test_leader_that_is_cut_off_after_the_proofs_resigns():
+def test_leader_that_is_cut_off_after_the_proofs_checks_its_isolation():
     cluster = create_cluster(4, 0)
     for agent in cluster.agents.values():
         agent.is_muted = True
@@ -165,10 +166,10 @@ def test_leader_that_is_cut_off_after_the_proofs_resigns():
     for name, agent in cluster.agents.items():
         agent.nonce = cluster.now_s
         cluster.send_report(name)
-    cluster.advance_time(0.55)
+    cluster.advance_time(0.3)
     request = cluster.get_run(request_id)
     assert (request.state, len(request.nodes), request.status) == ("running", 2, "pending")
-    assert cluster.scheduler.ledger.is_partitioned
+    assert cluster.scheduler.ledger.isolation_check is not None
 
 
 def wait_for_slow_node(cluster):
@@ -200,20 +201,6 @@ def test_node_that_rejoins_near_the_deadline_replaces_its_slow_substitutes():
     cluster.connect_agent("n00")
     cluster.advance_time(0.1)
     assert cluster.get_run(request_id).nodes == ["n00", "n01"]
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="only nodes that have reported in the term show a leader's isolation",
-)
-def test_replica_that_is_cut_off_before_its_election_resigns_within_a_deadline():
-    cluster = create_cluster(40, 0)
-    cut_off_nodes(cluster, cluster.agents)
-    cluster.elect_leader()
-    cluster.request_urgent(12, deadline_s=5)
-    cluster.advance_time(4)
-    assert cluster.scheduler.ledger.is_partitioned
 
 
 @pytest.mark.xfail(

@@ -119,6 +119,19 @@ async def test_resignation_vacates_only_the_own_guard(store):
         await leadership.writer.commit({})
 
 
+async def test_only_the_named_successor_claims_without_a_timeout(store):
+    async with store.create_client() as client, asyncio.timeout(60):
+        first, second, third = (Election(client, name, leader_timeout_s=600) for name in "abc")
+        await (await first.campaign()).writer.commit({}, payload=b"cluster time")
+        await first.resign("c")
+        other_campaign = asyncio.create_task(second.campaign())
+        while second.leader_name is None:
+            await asyncio.sleep(0.01)
+        assert second.leader_name == "c"
+        assert (await third.campaign()).previous_payload == b"cluster time"
+        assert other_campaign.cancel()
+
+
 async def test_replica_replaces_its_own_ended_term_without_a_timeout(store):
     async with store.create_client() as client:
         election = Election(client, "first", leader_timeout_s=3600.0)

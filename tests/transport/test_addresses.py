@@ -72,7 +72,7 @@ def test_lasting_failure_to_connect_is_logged_once(tmp_path, monkeypatch, caplog
     async def run_dialer():
         await dial_agent(str(tmp_path), "node1:7000", Mock())
 
-    monkeypatch.setattr(endpoints, "_connect_socket", refuse_connection)
+    monkeypatch.setattr(endpoints, "connect_socket", refuse_connection)
     with pytest.raises(EOFError):
         asyncio.run(run_dialer())
     assert caplog.messages == ["cannot connect to agent node1 at node1:7000: ConnectionRefusedError()"]

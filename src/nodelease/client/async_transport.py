@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import math
+import socket
 from collections import defaultdict
 from collections.abc import AsyncIterator, Coroutine, Sequence
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from http.client import HTTPException
 from typing import Any
@@ -14,6 +16,7 @@ import aiohttp
 from nodelease.client.config import ClientConfig
 from nodelease.client.transport import (
     MAX_HANDSHAKE_TIMEOUT_S,
+    PathTimeouts,
     Response,
     ResultT,
     Task,
@@ -21,11 +24,31 @@ from nodelease.client.transport import (
     create_tls_context,
     get_timeout,
     reload_authorities,
+    set_path_timeouts,
 )
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.identifiers import QUEUE_ID_HEADER
 
 MAX_CONCURRENT_CALLS = 32  # To one server. Each needs a connection, and thousands of handshakes all time out.
+
+_PATH_TIMEOUTS = ContextVar[PathTimeouts | None]("path_timeouts", default=None)  # Of the task's exchange.
+
+
+def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
+    tcp_socket = socket.socket(*address_info[:3])
+    set_path_timeouts(tcp_socket, _PATH_TIMEOUTS.get())
+    return tcp_socket
+
+
+class _Connector(aiohttp.TCPConnector):
+    """A connection has `_PATH_TIMEOUTS` until it returns to the pool."""
+
+    async def connect(self, *arguments: Any, **options: Any) -> aiohttp.connector.Connection:
+        connection = await super().connect(*arguments, **options)
+        if connection.transport and (tcp_socket := connection.transport.get_extra_info("socket")):
+            set_path_timeouts(tcp_socket, _PATH_TIMEOUTS.get())
+            connection.add_callback(lambda: set_path_timeouts(tcp_socket, None))
+        return connection
 
 
 @dataclass
@@ -50,14 +73,21 @@ class AsyncTransport:
         self._states: dict[asyncio.AbstractEventLoop, _LoopState] = defaultdict(_LoopState)
 
     async def send_request(
-        self, address: str, method: str, target: str, body: bytes | None, deadline_s: float
+        self,
+        address: str,
+        method: str,
+        target: str,
+        body: bytes | None,
+        deadline_s: float,
+        path_timeouts: PathTimeouts | None = None,
     ) -> Response:
         state = self._states[asyncio.get_running_loop()]
         if (pool := state.pool) is None:
             # With a limit on connections, an urgent request could wait behind long polls.
-            connector = aiohttp.TCPConnector(ssl=self._context, limit=0)
+            connector = _Connector(ssl=self._context, limit=0, socket_factory=_create_socket)
             pool = state.pool = aiohttp.ClientSession(connector=connector, headers=self._headers)
             await self._discard_closed_loops()
+        _PATH_TIMEOUTS.set(path_timeouts)
         try:
             async with (
                 asyncio.timeout(get_timeout(deadline_s)),

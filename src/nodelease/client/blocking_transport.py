@@ -15,6 +15,7 @@ from nodelease.client.resolver import Resolver
 from nodelease.client.thread_task import ThreadTask, wait_for_first_task
 from nodelease.client.transport import (
     MAX_HANDSHAKE_TIMEOUT_S,
+    PathTimeouts,
     Response,
     ResultT,
     Task,
@@ -22,6 +23,7 @@ from nodelease.client.transport import (
     create_tls_context,
     get_timeout,
     reload_authorities,
+    set_path_timeouts,
 )
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.identifiers import QUEUE_ID_HEADER
@@ -37,7 +39,13 @@ class BlockingTransport:
         self._idle: defaultdict[tuple[int, str], deque[http.client.HTTPSConnection]] = defaultdict(deque)
 
     async def send_request(
-        self, address: str, method: str, target: str, body: bytes | None, deadline_s: float
+        self,
+        address: str,
+        method: str,
+        target: str,
+        body: bytes | None,
+        deadline_s: float,
+        path_timeouts: PathTimeouts | None = None,
     ) -> Response:
         idle = self._idle[os.getpid(), address]
         while True:
@@ -46,7 +54,7 @@ class BlockingTransport:
             except IndexError:
                 connection, is_reused = http.client.HTTPSConnection(address, context=self._context), False
             try:
-                response = self._exchange(connection, method, target, body, deadline_s)
+                response = self._exchange(connection, method, target, body, deadline_s, path_timeouts)
             except BaseException as error:
                 connection.close()
                 if is_reused and isinstance(error, ConnectionError | ssl.SSLError):
@@ -94,26 +102,32 @@ class BlockingTransport:
         target: str,
         body: bytes | None,
         deadline_s: float,
+        path_timeouts: PathTimeouts | None,
     ) -> Response:
         if connection.sock is None:
             timeout_s = min(get_timeout(deadline_s) / 2, MAX_HANDSHAKE_TIMEOUT_S)
-            with self._resolver.open_socket(connection.host, connection.port, timeout_s) as tcp_socket:
+            connect_timeout_s = (
+                min(timeout_s, path_timeouts.ack_timeout_s / 2) if path_timeouts else timeout_s
+            )
+            with self._resolver.open_socket(
+                connection.host, connection.port, connect_timeout_s
+            ) as tcp_socket:
+                set_path_timeouts(tcp_socket, path_timeouts)
                 tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 tcp_socket.settimeout(min(get_timeout(deadline_s), timeout_s))
                 connection.sock = self._context.wrap_socket(tcp_socket, server_hostname=connection.host)
         tls_socket = connection.sock
+        set_path_timeouts(tls_socket, path_timeouts)
         tls_socket.settimeout(get_timeout(deadline_s))
         connection.request(method, target, body, self._headers)
         tls_socket.settimeout(get_timeout(deadline_s))
         # Otherwise its finalizer calls `close`, and silently discards a KeyboardInterrupt raised there.
         with connection.getresponse() as response:
             tls_socket.settimeout(get_timeout(deadline_s))
-            return Response(
-                response.status,
-                response.getheader("Location"),
-                response.read(),
-                response.getheader(QUEUE_ID_HEADER),
-            )
+            location, queue_id = map(response.getheader, ("Location", QUEUE_ID_HEADER))
+            content = response.read()
+        set_path_timeouts(tls_socket, None)
+        return Response(response.status, location, content, queue_id)
 
 
 def _close_connections(idle: deque[http.client.HTTPSConnection]) -> None:

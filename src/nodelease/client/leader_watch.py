@@ -1,8 +1,8 @@
 """Ends the wait for a silent replica as soon as another replica knows a different leader.
 
-A machine that fails resets no connection, and a timeout that a busy leader never reaches is too long for an
-urgent request. Each slow call holds a long poll at the next replica, which is the first to claim the lead, so
-its connection to the new leader is usually open before that leader starts.
+A machine that fails resets no connection, and a repeated call only adds to the load of a busy leader. So a
+slow call holds a long poll at the next replica, which is the first to claim the lead. Its connection to the
+new leader is then usually open before that leader starts.
 """
 
 import contextlib
@@ -14,12 +14,12 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from nodelease.client.transport import Response, Task, Transport
+from nodelease.client.transport import PathTimeouts, Response, Task, Transport
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.resources import LeaderAddress
 
-# From the send until the next replica is asked, and the one after it, in case the first is stalled too. Most
-# calls are answered sooner.
+# From the start of the watch until the next replica is asked, and the one after it, in case the first is
+# stalled too. Most calls are answered sooner.
 WATCH_DELAYS_S = (0.1, 0.3)
 RETRY_DELAY_S = 0.1
 LONG_POLL_S = 1.0
@@ -36,22 +36,35 @@ class LeaderWatch:
         self._spare_polls: dict[tuple[str, str, int], deque[Poll]] = defaultdict(deque)
 
     async def send_request(
-        self, address: str, method: str, target: str, body: bytes | None, deadline_s: float
+        self,
+        address: str,
+        method: str,
+        target: str,
+        body: bytes | None,
+        deadline_s: float,
+        path_timeouts: PathTimeouts,
+        watch_delay_s: float,
     ) -> Response:
-        """Like `Transport.send_request`, but return a redirect once another replica leads."""
+        """Like `Transport.send_request`, but from `watch_delay_s` on it ends once another replica leads.
+
+        Without that delay it then returns a redirect. With it, the long poll in `target` is out of date, so
+        it raises `TimeoutError`.
+        """
         transport = self._transport
-        request = transport.send_request(address, method, target, body, deadline_s)
+        request = transport.send_request(address, method, target, body, deadline_s, path_timeouts)
         index = self._replicas.index(address) if address in self._replicas else -1
         if not (others := [*self._replicas[index + 1 :], *self._replicas[: max(index, 0)]]):
             return await request
         exchange, polls = transport.start_task(request), dict[str, Poll]()
-        sent_at_s, delays_s = read_clock_s(), dict(zip(others, WATCH_DELAYS_S, strict=False))
+        start_s, delays_s = read_clock_s() + watch_delay_s, dict(zip(others, WATCH_DELAYS_S, strict=False))
         try:
             while not exchange.done():
-                elapsed_s = read_clock_s() - sent_at_s
+                elapsed_s = read_clock_s() - start_s
                 for replica in (replica for replica, delay_s in delays_s.items() if delay_s <= elapsed_s):
                     poll = polls.get(replica)
                     if poll and poll.done() and (successor := poll.result()):
+                        if watch_delay_s:
+                            raise TimeoutError(f"{successor} has replaced {address}")
                         location = f"https://{successor}{target}"
                         return Response(http.HTTPStatus.TEMPORARY_REDIRECT, location, b"")
                     if poll is None or poll.done():

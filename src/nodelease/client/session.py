@@ -1,11 +1,11 @@
 """Calls that survive failovers: redirects, rotation over replicas, timeouts and retries.
 
-Every request of the API is idempotent, so any attempt without an answer is sent again. The copies of an
+Every request of the API is idempotent, so a failed attempt is sent again, on another path if there is one. An
+attempt at the leader has not failed while its connection lives and no other replica leads. The copies of an
 ordered call are numbered, so that a delayed one cannot undo a later call; see api/call_order.py.
 """
 
 import contextlib
-import errno
 import http.client
 import itertools
 import math
@@ -22,7 +22,7 @@ import msgspec
 from nodelease.client.config import ClientConfig
 from nodelease.client.leader_watch import LeaderWatch
 from nodelease.client.specs import DurationLike, encode_json
-from nodelease.client.transport import Response, Transport, get_address
+from nodelease.client.transport import PathTimeouts, Response, Transport, get_address
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import ERROR_TYPES, InvalidInputError, NodeleaseError, UnavailableError
@@ -39,9 +39,8 @@ PILOT_LOOKUP_TIMEOUT_S = 2.0  # After it, the pilot's last known endpoint is tri
 MIN_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 0.2
 MAX_REDIRECT_COUNT = 4
-UNREACHABLE_ERRNOS = (errno.EHOSTUNREACH, errno.ENETUNREACH)
 MAX_WAIT_S = 3600.0  # A server ends a longer long poll.
-RELAY_DURATION_S = 10.0  # For this long, followers relay the calls to a leader that has timed out.
+RELAY_DURATION_S = 10.0  # For this long, followers relay the calls to a leader whose path has failed.
 
 ResultT = TypeVar("ResultT")
 
@@ -56,7 +55,8 @@ class _Call:
     response_timeout_s: float
     deadline_s: float
     copy_numbers: Iterator[int] | None  # Of an ordered call.
-    sender: Transport | LeaderWatch
+    is_for_pilot: bool
+    watches_leader: bool
     timeouts: dict[str, tuple[int, float]] = field(default_factory=dict)  # By address: count, next retry.
     failures: dict[str, str] = field(default_factory=dict)  # By address.
     unreachable_addresses: set[str] = field(default_factory=set)
@@ -93,7 +93,7 @@ class Session:
     ) -> ResultT:
         """Call the leader, or the task API of `pilot`. `deadline_s` is on the clock of `read_clock_s`.
 
-        With `watches_leader`, a slow call also holds a long poll at another replica; see leader_watch.py.
+        With `watches_leader`, another replica is asked before the response is late; see leader_watch.py.
         `queue_ids` keeps each pilot's queue id from its first answer. A later call then raises
         `NotFoundError` if another pilot has taken the name, and so repeats the task ids.
         """
@@ -121,7 +121,8 @@ class Session:
                 response_timeout_s + transfer_s,
                 wait_end_s + self.timeout_s + transfer_s if deadline_s is None else deadline_s,
                 itertools.count() if is_ordered else None,
-                self._leader_watch if watches_leader else self.transport,
+                pilot is not None,
+                watches_leader,
             )
             response = await self._send_call(call, pilot, started_at_s, deadline_s)
         if pilot is not None and queue_ids is not None and response.queue_id:
@@ -216,6 +217,7 @@ class Session:
                 target = urlsplit(response.location)._replace(scheme="", netloc="").geturl()
             elif response.status in (502, 503, 504):
                 call.failures[address] = str(_decode_error(response))
+                self._relay_end_s = -math.inf  # The next redirect shows whether a relay is still needed.
                 return None
             else:
                 return address, response
@@ -236,18 +238,12 @@ class Session:
         now_s = read_clock_s()
         if now_s < retry_at_s:
             return None
-        deadline_s = min(call.deadline_s, now_s + call.wait_s + call.response_timeout_s * 2**timeout_count)
-        sender = call.sender
-        if now_s < self._relay_end_s and address != self._relayed_leader and address in self._replicas:
-            sender = self.transport  # The watch would redirect to that leader.
-            target += f"{'&' if '?' in target else '?'}{urlencode({'relay_to': self._relayed_leader})}"
         try:
-            response = await sender.send_request(address, call.method, target, call.body, deadline_s)
+            response = await self._exchange(call, address, target, call.response_timeout_s * 2**timeout_count)
         except (OSError, http.client.HTTPException) as error:
+            call.unreachable_addresses.add(address)
             if isinstance(error, ConnectionRefusedError):
                 self._refused_since_s = min(self._refused_since_s, now_s)
-            elif isinstance(error, TimeoutError) or getattr(error, "errno", None) in UNREACHABLE_ERRNOS:
-                call.unreachable_addresses.add(address)
             if isinstance(error, TimeoutError):
                 self._refused_since_s = math.inf
                 retry_at_s = max(read_clock_s() + TIMEOUT_COOLDOWN_S, now_s + FAILOVER_TIME_S)
@@ -265,6 +261,22 @@ class Session:
         if address == self._relayed_leader and response.status != http.HTTPStatus.TEMPORARY_REDIRECT:
             self._relay_end_s = -math.inf
         return response
+
+    async def _exchange(self, call: _Call, address: str, target: str, timeout_s: float) -> Response:
+        """Only a pilot or a relay is left after `timeout_s`, because no replica reports its replacement."""
+        now_s, due_s = read_clock_s(), call.wait_s + timeout_s
+        is_relay = now_s < self._relay_end_s and address != self._relayed_leader and address in self._replicas
+        if is_relay:
+            target += f"{'&' if '?' in target else '?'}{urlencode({'relay_to': self._relayed_leader})}"
+        if is_relay or call.is_for_pilot:
+            deadline_s = min(call.deadline_s, now_s + due_s)
+            return await self.transport.send_request(address, call.method, target, call.body, deadline_s)
+        deadline_s, watch_delay_s = call.deadline_s, 0.0
+        if not call.watches_leader:  # TCP does not show the client a path that loses only large responses.
+            deadline_s, watch_delay_s = min(deadline_s, now_s + due_s + self.timeout_s / 2), due_s
+        return await self._leader_watch.send_request(
+            address, call.method, target, call.body, deadline_s, PathTimeouts(timeout_s, due_s), watch_delay_s
+        )
 
 
 def _describe_failure(error: Exception) -> str:

@@ -1,5 +1,6 @@
 """The only part of the SDK that differs between `Client` and `AsyncClient`."""
 
+import socket
 import ssl
 from collections.abc import Coroutine, Sequence
 from contextlib import AbstractAsyncContextManager, suppress
@@ -23,6 +24,13 @@ class Response(NamedTuple):
     queue_id: str | None = None  # Of the pilot that answers. Release 0.4.0 sends none.
 
 
+class PathTimeouts(NamedTuple):
+    """They end an exchange whose path has failed, and never one whose server is only slow."""
+
+    ack_timeout_s: float  # Until the server's kernel acknowledges what the client has sent.
+    keepalive_idle_s: float  # After this silence, the client's kernel asks for an acknowledgement.
+
+
 class Task(Protocol[ResultT_co]):
     """The part of `asyncio.Task` that the SDK uses."""
 
@@ -35,7 +43,13 @@ class Task(Protocol[ResultT_co]):
 
 class Transport(Protocol):
     async def send_request(
-        self, address: str, method: str, target: str, body: bytes | None, deadline_s: float
+        self,
+        address: str,
+        method: str,
+        target: str,
+        body: bytes | None,
+        deadline_s: float,
+        path_timeouts: PathTimeouts | None = None,
     ) -> Response:
         """Make one exchange by `deadline_s`, or raise `OSError` or `HTTPException`."""
 
@@ -78,6 +92,17 @@ def reload_authorities(context: ssl.SSLContext, config: ClientConfig, error: Bas
 
 def create_headers(config: ClientConfig) -> dict[str, str]:
     return {"Authorization": f"Bearer {config.token.strip()}", "Content-Type": "application/json"}
+
+
+def set_path_timeouts(tcp_socket: socket.socket, timeouts: PathTimeouts | None) -> None:
+    """Make the kernel enforce `timeouts`. None removes them."""
+    ack_timeout_ms = round(1000 * timeouts.ack_timeout_s) if timeouts else 0
+    with suppress(OSError):  # The socket may be closed.
+        tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, ack_timeout_ms)
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, timeouts is not None)
+        if timeouts is not None:
+            tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPIDLE, max(1, int(timeouts.keepalive_idle_s)))
+            tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPINTVL, 1)
 
 
 def get_timeout(deadline_s: float) -> float:

@@ -239,6 +239,7 @@ class Probe(Message):
     nonce: float = 0.0
     ack_timeout_s: float = 0.0  # If set, the sender's end of the connection reports `ProbeUnacknowledged`.
     is_conditional: bool = False  # That end drops it if TCP has acknowledged all earlier messages.
+    is_keepalive: bool = False  # That end sends a TCP keepalive instead, so the peer never gets it.
 
 
 class ProbeUnacknowledged(Message):

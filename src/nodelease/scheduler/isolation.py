@@ -1,7 +1,8 @@
-"""Tells unreachable nodes from a leader that is cut from the nodes, while a request has time for a failover.
+"""Tells unreachable nodes from a leader that is cut from the nodes, which must take no substitutes.
 
 The evidence is TCP's: the kernel of a slow or stopped agent acknowledges a `Probe`, and a machine that is
-down or cut off does not. A sample of all nodes then shows which side of the cut the leader is on.
+down or cut off does not. A sample of all nodes then shows which side of the cut the leader is on. While
+that check lasts, the replicas compare what they reach without a delay; see leadership/decision.py.
 """
 
 import functools
@@ -17,7 +18,7 @@ from nodelease.scheduler.planning.results import Scope
 
 SAMPLE_NODE_COUNT = 16
 MIN_KEPT_SAMPLE_NODE_COUNT = 2000
-ISOLATED_FRACTION = 3 / 4  # The leader resigns if this part of the sample is unreachable.
+ISOLATED_FRACTION = 3 / 4  # The leader is isolated if this part of the sample is unreachable.
 MIN_TESTED_NODE_COUNT = 16
 MAX_EARLY_TEST_NODE_COUNT = 2000  # Each costs the leader a system call.
 # The next six are fractions of `substitution_timeout_s`. Linux can delay an acknowledgement by 40 ms.
@@ -71,7 +72,7 @@ def probe_awaited_nodes(ledger: Ledger, handoff: Handoff) -> None:
 
 
 def watch_start(ledger: Ledger, run: Run) -> None:
-    """A leader that is cut off after the proofs resigns, so that its successor sends the Grants in time."""
+    """If the leader is cut off after the proofs, a successor must send the Grants in time."""
 
     def check_start() -> None:
         if run.starting_rank_count and run.record.state == "running":
@@ -91,7 +92,8 @@ def handle_unacknowledged_probe(ledger: Ledger, node: Node, nonce: float) -> Non
     if check and node in check.sample and nonce == check.probe_time_s:
         check.unreachable_nodes.add(node)
         if len(check.unreachable_nodes) >= ISOLATED_FRACTION * len(check.sample):
-            ledger.is_partitioned = True
+            if len(ledger.config.scheduler) > 1:  # A successor would empty the substitutes for nobody.
+                check.suspects.clear()
             _end_check(ledger, check)
 
 
@@ -103,9 +105,7 @@ def record_answer(ledger: Ledger, check: IsolationCheck, node: Node) -> None:
 
 
 def start_isolation_check(ledger: Ledger) -> IsolationCheck:
-    """Return the check in progress, or a new one. Only nodes that have reported in this term are in its
-    sample, so the replicas do not take turns while the nodes are down.
-    """
+    """Return the check in progress, or a new one. Its sample has only nodes that report in this term."""
     if ledger.isolation_check is None:
         check = ledger.isolation_check = IsolationCheck(ledger.now_s, dict.fromkeys(_select_sample(ledger)))
         ack_timeout_s = SAMPLE_ACK_TIMEOUT_FRACTION * ledger.timeouts.substitution_timeout_s
@@ -146,18 +146,12 @@ def _handle_check_timer(ledger: Ledger, check: IsolationCheck, remaining_count: 
     if remaining_count:
         _set_check_timer(ledger, check, remaining_count)
         return
-    latest_node = next(reversed(ledger.reporting_nodes.values()), None)
-    has_report = latest_node is not None and latest_node.last_report_time_s >= check.probe_time_s
-    ledger.is_partitioned |= ledger.has_reached_majority and not has_report
     _end_check(ledger, check)
 
 
 def _end_check(ledger: Ledger, check: IsolationCheck) -> None:
-    """An isolated leader takes no substitutes: its successor would empty them for nobody."""
     ledger.isolation_check, ledger.outbox.has_handoff_report = None, True
     ledger.timers.cancel(TIMER_KEY)
-    if ledger.is_partitioned and len(ledger.config.scheduler) > 1:
-        return
     nodes_by_demand: dict[str | None, list[Node]] = {}
     for node, nonce in check.suspects.items():
         if node.answered_time_s < nonce and _is_awaited(ledger, node):

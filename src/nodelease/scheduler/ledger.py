@@ -128,9 +128,6 @@ class Ledger:
         self.quarantined_nodes: dict[Node, None] = {}
         self.unreported_names = node_index.awaited_names  # Until their first report in this term.
         self.first_report_time_s = now_s  # When a node last left `unreported_names` by its report.
-        self.has_reached_majority = False
-        self.silence_time_s = -math.inf  # When a node last exceeded `node_timeout_s`.
-        self.is_partitioned = False  # It has lost most nodes, which another replica may reach.
         self.isolation_check: IsolationCheck | None = None
         self.probed_nodes: set[Node] = set()  # A refusal waits for their answers, to count them.
         self.isolation_sample: tuple[int, list[Node]] = (0, [])  # With the number of nodes that it was of.

@@ -52,7 +52,7 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
         authenticator = Authenticator(config, client, revocations.save_record)
         dashboard = DashboardRoutes(replica, authenticator)
         stack.push_async_callback(dashboard.close)
-        health = Health(config, settings.name, client, authenticator)
+        health = Health(replica, authenticator)
         metrics = Metrics(replica, health)
         api = SchedulerRoutes(replica, health)
         routes = api.list_routes() + dashboard.list_routes() + metrics.list_routes()

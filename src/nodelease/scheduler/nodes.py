@@ -9,7 +9,7 @@ from nodelease.scheduler import handoff, isolation
 from nodelease.scheduler.batch_pool.decommissions import apply_leave_time
 from nodelease.scheduler.drains import apply_health_report, is_kept_for_drain, remove_nodes
 from nodelease.scheduler.entities import Node, Pilot, Run
-from nodelease.scheduler.ledger import REJOIN_WAIT_S, Ledger
+from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.owners.log_syncs import apply_log_report
 from nodelease.scheduler.owners.pilots import derive_credential, fence_pilot_node
@@ -101,10 +101,6 @@ def _quarantine_node(ledger: Ledger, node: Node, quarantine: Quarantine) -> None
         ledger.record_event("quarantined", node.owner, [node], detail=quarantine.reason)
     ledger.set_quarantine(node, quarantine)
     ledger.reporting_nodes.pop(node.name, None)
-    # Only a leader that has had a majority resigns, so that replicas do not take turns while nodes are down.
-    is_minority = 2 * len(ledger.reporting_nodes) < len(ledger.nodes)
-    if is_minority and ledger.has_reached_majority and ledger.now_s < ledger.silence_time_s + REJOIN_WAIT_S:
-        ledger.is_partitioned = True
 
 
 def quarantine_unreported_nodes(ledger: Ledger) -> None:
@@ -122,7 +118,6 @@ def _quarantine_silent_nodes(ledger: Ledger) -> None:
         if timeout_time_s > ledger.now_s:
             ledger.timers.set("silent_nodes", timeout_time_s, lambda: _quarantine_silent_nodes(ledger))
             return
-        ledger.silence_time_s = ledger.now_s
         _quarantine_node(ledger, node, SILENT)
 
 
@@ -142,7 +137,6 @@ def _record_liveness(ledger: Ledger, node: Node, nonce: float | None) -> None:
         ledger.reporting_nodes.move_to_end(node.name)
         return
     ledger.reporting_nodes[node.name] = node
-    ledger.has_reached_majority |= 2 * len(ledger.reporting_nodes) >= len(ledger.nodes)
     if "silent_nodes" not in ledger.timers:
         _quarantine_silent_nodes(ledger)
 

@@ -118,6 +118,7 @@ class Election:
         self._sent_incarnation: int | None = None  # Of its latest claim, even one without a response.
         self._poll_interval_s = leader_timeout_s / POLLS_PER_TIMEOUT
         self.leader_name: str | None = None  # This replica's own name only after it has won.
+        self.is_successor = False  # The previous leader has passed the guard to this replica.
         self._client = client
         self._name = name
         self._leader_timeout_s = leader_timeout_s
@@ -147,14 +148,17 @@ class Election:
                 suspicion_fraction = 0.0
             await asyncio.sleep(self._poll_interval_s / (SUSPICION_POLL_FACTOR if is_suspicious else 1))
 
-    async def resign(self) -> None:
-        """After its term, mark this replica's guard as vacant, so that no follower waits for a timeout."""
+    async def resign(self, successor: str = "") -> None:
+        """After its term, pass this replica's guard to `successor`, or mark it as vacant.
+
+        No follower then waits for a timeout, unless `successor` fails too.
+        """
         self._set_leader_name(None)
         self._sent_incarnation = None  # If the resignation fails, this replica still does not claim first.
         with contextlib.suppress(UnavailableError):
             entry = await self._client.get_entry(LEADER_KEY, CALL_TIMEOUT_S)
             if entry and (guard := decode_guard(entry.value)).incarnation == self._incarnation:
-                await self._claim_guard(guard, entry.mod_revision, "")
+                await self._claim_guard(guard, entry.mod_revision, successor)
 
     def _set_leader_name(self, name: str | None) -> None:
         if name != self.leader_name:
@@ -178,6 +182,9 @@ class Election:
         # This replica's own term has ended. On a slow store, the silence would take ten reads to measure.
         if (guard.writer_name, guard.incarnation) == (self._name, self._sent_incarnation):
             detector.has_leader_exited = True
+        is_own_claim = guard.incarnation in (self._incarnation, self._sent_incarnation)
+        self.is_successor = guard.writer_name == self._name and guard.sequence == 0 and not is_own_claim
+        detector.has_leader_exited |= self.is_successor
         if self._has_exited is not None and detector.is_overdue and not detector.is_vacant:
             detector.has_leader_exited = await self._has_exited(guard.writer_name, self._poll_interval_s / 2)
         is_deferring = detector.silence_s < self._get_min_silence_s()

@@ -27,12 +27,16 @@ MAX_FRAME_BYTES = 256 * 2**20
 MAX_QUEUED_MESSAGES = 100_000
 READ_BUDGET_INTERVAL_S = 0.1
 UNACKNOWLEDGED_TIMEOUT_S = 15  # The kernel closes a connection whose peer's machine is silent this long.
+KEEPALIVE_IDLE_S = UNACKNOWLEDGED_TIMEOUT_S // 2
+MIN_KEEPALIVE_IDLE_S = 1  # The kernel's minimum.
 
 SERIAL_NUMBERS = itertools.count()
 
 _PREAMBLE = b"NL" + PROTOCOL_VERSION.to_bytes(2)
 _LENGTH = struct.Struct("!I")
 _TCP_INFO = struct.Struct("=24xI92xQ")  # `tcpi_unacked` and `tcpi_bytes_acked` of `struct tcp_info`.
+# `tcpi_retransmits`, and in milliseconds `tcpi_last_data_recv` and `tcpi_last_ack_recv`.
+_TCP_SILENCE = struct.Struct("=2xB49xII")
 _ENCODER = msgspec.msgpack.Encoder()
 _logger = logging.getLogger(__name__)
 
@@ -45,7 +49,7 @@ def _get_decoder(message_type: Any) -> msgspec.msgpack.Decoder[Any]:
 def enable_keepalive(tcp_socket: socket.socket) -> None:
     """Make the kernel close the connection if its peer is silent, or has closed it and the reset was lost."""
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPIDLE, UNACKNOWLEDGED_TIMEOUT_S // 2)
+    tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE_S)
     tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPINTVL, 2)
     tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_S * 1000)
 
@@ -137,6 +141,9 @@ class Connection(asyncio.Protocol):
         """The handler gets `ProbeUnacknowledged` if TCP has no acknowledgement in `probe.ack_timeout_s`."""
         if (transport := self._transport) is None or transport.is_closing():
             return
+        if probe.is_keepalive:
+            self._send_keepalive(transport, probe)
+            return
         segment_count, byte_count = _read_acknowledgements(transport)
         if probe.is_conditional and not segment_count:
             return
@@ -150,6 +157,26 @@ class Connection(asyncio.Protocol):
         self.flush()
         # The event loop may write only at the end of this iteration, however long that takes.
         self._loop.call_soon(self._loop.call_later, probe.ack_timeout_s, check_acknowledgement)
+
+    def _send_keepalive(self, transport: asyncio.Transport, probe: Probe) -> None:
+        """Unlike lost data, a lost keepalive starts no backoff, which would outlast a network fault.
+
+        The kernel sends it once the peer has been silent for `TCP_KEEPIDLE`, at once if that has passed.
+        """
+        tcp_socket = transport.get_extra_info("socket")
+        tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPIDLE, MIN_KEEPALIVE_IDLE_S)
+
+        def check_silence() -> None:
+            if self._transport is None or transport.is_closing() or self._handler is None:
+                return
+            tcp_info = tcp_socket.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _TCP_SILENCE.size)
+            tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE_S)
+            retransmission_count, *silences_ms = _TCP_SILENCE.unpack(tcp_info)
+            is_silent = min(silences_ms) / 1000 > MIN_KEEPALIVE_IDLE_S + probe.ack_timeout_s
+            if is_silent or retransmission_count > 1:
+                self._handler.on_message(self, ProbeUnacknowledged(probe.nonce))
+
+        self._loop.call_later(probe.ack_timeout_s, check_silence)
 
     def flush(self) -> None:
         """Write the queued messages now, unless the peer has stopped reading."""

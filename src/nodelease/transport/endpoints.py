@@ -113,7 +113,7 @@ async def maintain_connection(
     while True:
         connection = Connection(lambda peer: handler if peer == expected_peer else None)
         try:
-            tcp_socket = await _connect_socket(address, CONNECT_TIMEOUT_S)
+            tcp_socket = await connect_socket(address, CONNECT_TIMEOUT_S)
             await TlsLayer(context, server_name).open(tcp_socket, connection, pool)
             opened_at_s = loop.time()
             await connection.closed.wait()
@@ -133,21 +133,13 @@ async def maintain_connection(
 
 async def is_connection_refused(address: str, timeout_s: float) -> bool:
     try:
-        (await _connect_socket(address, timeout_s)).close()
+        (await connect_socket(address, timeout_s)).close()
     except OSError as error:
         return isinstance(error, ConnectionRefusedError)
     return False
 
 
-async def is_connection_accepted(address: str, timeout_s: float) -> bool:
-    try:
-        (await _connect_socket(address, timeout_s)).close()
-    except OSError:
-        return False
-    return True
-
-
-async def _connect_socket(address: str, timeout_s: float) -> socket.socket:
+async def connect_socket(address: str, timeout_s: float) -> socket.socket:
     host, port = split_address(address)
     with contextlib.suppress(socket.gaierror):  # A host name means its IPv4 address, if it has one.
         if ":" not in host:

@@ -30,7 +30,10 @@ class Client(Process):
         response: Future[ValueT | None] = Future()
 
         def send_request() -> None:
-            if replicas := [replica for replica in self._cluster.list_replicas() if replica.leader]:
+            fault_counts = self.site.network.http_fault_counts
+            if replicas := [
+                r for r in self._cluster.list_replicas() if r.leader and not fault_counts[r.name]
+            ]:
                 replica = self.loop.random.choice(replicas)
                 replica.call_later(self._draw_latency_s(), lambda: serve_request(replica.leader))
 

@@ -1,5 +1,6 @@
 """Draws the faults of one seed. Each seed enables its own subset of the kinds, at its own rates."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import Literal
@@ -48,6 +49,7 @@ class Injector:
             site.store.loss_probability = choose((0.0, 0.01, 0.1))
         if profile == "mixed":
             faults += [self._cut_power, self._isolate_machine, self._split_network, self._block_route]
+            faults += [self._break_http, self._slow_store_link]
             site.network.delay_probability = choose((0.0, 0.01, 0.1))
             site.network.reset_probability = choose((0.0, 0.002, 0.02))
             site.network.duplicate_probability = choose((0.0, 0.05))
@@ -140,6 +142,18 @@ class Injector:
         """Make a follower claim the guard although the leader is healthy."""
         if followers := [replica for replica in self._cluster.list_replicas() if replica.leader is None]:
             self._random.choice(followers).suspects_leader = True
+
+    def _break_http(self) -> None:
+        self._add_gray_fault("http_faults", self._site.network.http_fault_counts)
+
+    def _slow_store_link(self) -> None:
+        self._add_gray_fault("slow_store_links", self._site.store.slow_link_counts)
+
+    def _add_gray_fault(self, kind: str, fault_counts: Counter[str]) -> None:
+        name = self._random.choice(self._site.replica_names)
+        self._loop.log("faults", "added", name, "to", kind)
+        fault_counts[name] += 1
+        self._schedule_repair(kind, lambda: fault_counts.subtract([name]), [name])
 
     def _stop_store(self) -> None:
         def start_store() -> None:

@@ -9,7 +9,7 @@ import msgspec
 
 from nodelease.protocol.message import Message
 from nodelease.protocol.node import Grant, Probe, ProbeUnacknowledged, RenewNode, Revoke
-from nodelease.transport.connection import SERIAL_NUMBERS, Connection, Handler
+from nodelease.transport.connection import MIN_KEEPALIVE_IDLE_S, SERIAL_NUMBERS, Connection, Handler
 from nodelease.transport.endpoints import MAX_BACKOFF_S, MIN_BACKOFF_S
 from nodelease.transport.leader_link import LeaderLink
 from nodelease.transport.tls import Identity
@@ -33,6 +33,7 @@ class Network:
         self.loop = loop
         self.listeners: dict[Identity, tuple[Process, HandlerSelector]] = {}
         self.blocked_routes: Counter[tuple[str, str]] = Counter()  # By (source, destination) machine.
+        self.http_fault_counts: Counter[str] = Counter()  # By replica. No call to it completes.
         self.on_fault: Callable[[str, float], None] = lambda machine, end_time_s: None
         self.delay_probability = self.reset_probability = self.duplicate_probability = 0.0
 
@@ -64,6 +65,7 @@ class Socket:
         self._in_flight: deque[tuple[float, Segment]] = deque()  # To `remote`, with arrival times.
         self._received: deque[Segment] = deque()
         self._timeout_time_s: float | None = None
+        self._kept_alive_at_s = self._loop.now_s
         self._acknowledged_count = 0  # Of segments.
         process.exit_callbacks[self.close] = None
 
@@ -84,6 +86,9 @@ class Socket:
             loop.call_later(loop.random.uniform(0, 10), lambda: self.transmit(data))
 
     def send_probe(self, probe: Probe) -> None:
+        if probe.is_keepalive:
+            self._send_keepalive(probe)
+            return
         if probe.is_conditional and not self._in_flight:
             return
         segment_count = self._acknowledged_count
@@ -95,6 +100,19 @@ class Socket:
 
         self.send(probe)
         self.process.call_later(probe.ack_timeout_s, check_acknowledgement)
+
+    def _send_keepalive(self, probe: Probe) -> None:
+        """The kernel sends it only after a second of silence, so a shorter cut goes unnoticed."""
+        loop, names = self._loop, (self.process.machine.name, self.remote.process.machine.name)
+
+        def report_silence() -> None:
+            if not self.is_closed:
+                self._handler.on_message(self._connection, ProbeUnacknowledged(probe.nonce))
+
+        if not self._network.is_blocked(*names) and not self._network.is_blocked(*reversed(names)):
+            self._kept_alive_at_s = loop.now_s
+        elif loop.now_s >= self._kept_alive_at_s + MIN_KEEPALIVE_IDLE_S:
+            self.process.call_later(probe.ack_timeout_s, report_silence)
 
     def close(self) -> None:
         """Reset the connection. Any suffix of the data in flight may be lost."""

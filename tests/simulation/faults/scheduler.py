@@ -7,15 +7,16 @@ from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.records import LOADED_PREFIX
 from nodelease.scheduler.service.batch_log import BATCH_PREFIX, BatchLog, Changes
 from nodelease.scheduler.service.cluster_time import TRACKING_INTERVAL_S, ClusterClock
-from nodelease.scheduler.service.driver import LeaderDriver, PartitionedError
+from nodelease.scheduler.service.driver import LeaderDriver, ResignationError
 from nodelease.scheduler.service.liveness.monitor import ReplicaHeartbeat, ReplicaMonitor
 from nodelease.scheduler.service.peers import Peers
-from nodelease.scheduler.service.replica import UNVERIFIED_TIMEOUT_FACTOR
+from nodelease.scheduler.service.replica import COLD_TIMEOUT_FACTOR, UNVERIFIED_TIMEOUT_FACTOR
 from nodelease.store.election import CALL_TIMEOUT_S, FailureDetector, Leadership
 from nodelease.store.writer import FencedWriter
 from nodelease.transport.tls import Identity
 from tests.simulation.faults.event_loop import Future, Machine, Process
 from tests.simulation.faults.evidence import ViolationError
+from tests.simulation.faults.leadership import SimulatedLeadership
 from tests.simulation.faults.site import Site
 from tests.simulation.faults.store import Guard, Writer
 
@@ -43,6 +44,8 @@ class ReplicaProcess(Process):
         self.peers = Peers(self.clock)
         site.network.listeners[Identity("scheduler", self.name)] = (self, self.peers.select_handler)
         self.monitor = ReplicaMonitor(REPLICA_TIMEOUT_S)
+        self.leadership = SimulatedLeadership(site, self, self.peers, self.clock)
+        self._term = 0
         self.start_task(self._run())
         self._send_heartbeats()
 
@@ -58,21 +61,23 @@ class ReplicaProcess(Process):
 
     async def _run(self) -> None:
         while True:
-            is_partitioned = False
+            successor = None
             try:
                 await SimulatedLeader(self, await self._campaign()).run()
             except UnavailableError as error:
-                is_partitioned = isinstance(error, PartitionedError)
+                if self.leader is not None and isinstance(error, ResignationError):
+                    self.loop.log(self.name, error)
+                    successor = self.leader.successor
             self.leader = None
             self.peers.set_leader(None)
-            if is_partitioned:
+            if successor is not None:
                 self.site.checker.counts["resignations"] += 1
-                await self.site.store.call(self, partial(self._vacate_guard, self._term))
+                await self.site.store.call(self, partial(self._pass_guard, self._term, successor))
                 await self.sleep(self.site.config.timeouts.authority_timeout_s)
 
-    def _vacate_guard(self, term: int) -> None:
+    def _pass_guard(self, term: int, successor: str) -> None:
         if (guard := self.site.store.get_guard(LEADER_KEY)).term == term:
-            self.site.store.claim_guard(LEADER_KEY, guard.incarnation + 1)
+            self.site.store.claim_guard(LEADER_KEY, guard.incarnation + 1, successor)
 
     async def _campaign(self) -> Writer:
         store, read_clock_s = self.site.store, self.machine.read_clock_s
@@ -83,6 +88,7 @@ class ReplicaProcess(Process):
         self.standby, self.mirrored_values = self.peers.create_standby(), store.get_prefix(LOADED_PREFIX)
         self.standby.replace_values(self.mirrored_values)
         self.standby.apply_pending_changes(self.loop.random.choice([0, 5, len(self.mirrored_values)]))
+        self.leadership.is_campaigning = True
         while True:
             sent_at_s = read_clock_s()
             guard = await store.call(self, lambda: store.get_guard(LEADER_KEY))
@@ -96,10 +102,14 @@ class ReplicaProcess(Process):
             is_deferring = self.clock.needs_witness and detector.silence_s < timeouts.node_lease_s
             if not self.clock.is_verified and len(self.site.replica_names) > 1:
                 is_deferring |= detector.silence_s < UNVERIFIED_TIMEOUT_FACTOR * timeouts.leader_timeout_s
+            if guard.writer_name == self.name and not guard.sequence and guard.term != self._term:
+                detector.has_leader_exited = True  # The previous leader has passed the guard here.
+            elif detector.is_vacant and self.leadership.decision.has_better_rival(read_clock_s()):
+                is_deferring |= detector.silence_s < COLD_TIMEOUT_FACTOR * timeouts.leader_timeout_s
             if (detector.is_vacant or self.suspects_leader) and not (is_deferring and guard.revision):
                 break
             await self.sleep(POLL_INTERVAL_S)
-        self.suspects_leader = False
+        self.suspects_leader = self.leadership.is_campaigning = False
         self.site.checker.counts["silent_leaders"] += detector.heartbeat_silence_fraction >= 1
         claims: list[Guard] = []
 

@@ -24,6 +24,7 @@ class Site:
     hook_failure_probability: float = 0.0
     departure_end_time_s: float = 0.0  # After it, no holder leaves by itself.
     wall_clock_errors_s: tuple[float, ...] = (0.0,)  # A replica draws one at each start.
+    min_leadership_step_s: float = 0.5  # Production has 0, which doubles the events of a seed.
     launch_ports: dict[str, Callable[..., None]] = field(default_factory=dict)  # Of the live agents.
 
     @property

@@ -1,14 +1,17 @@
 """A linearizable store with fenced commits, whose requests and responses can be slow or lost."""
 
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple, TypeVar
 
 from nodelease.protocol.errors import UnavailableError
+from nodelease.scheduler.leadership.reports import ReplicaReport
 from tests.simulation.faults.event_loop import Future, Process
 from tests.simulation.faults.network import Network
 
 STORE_MACHINE = "store"
 RETRY_INTERVAL_S = 0.25
+SLOW_LINK_DELAY_S = 0.3
 ARCHIVE_PROBABILITY = 0.7
 
 ValueT = TypeVar("ValueT")
@@ -27,6 +30,8 @@ class Store:
     def __init__(self, network: Network) -> None:
         self.guards: dict[str, Guard] = {}
         self.values: dict[str, bytes] = {}
+        self.replica_reports: dict[str, ReplicaReport] = {}
+        self.slow_link_counts: Counter[str] = Counter()  # By machine. Its requests are delayed.
         self.has_archive = network.loop.is_drawn(ARCHIVE_PROBABILITY)
         self.archive: dict[str, bytes] = {}  # The files of `archive_directory`.
         self.delay_probability = self.loss_probability = 0.0
@@ -66,7 +71,8 @@ class Store:
 
         def send_request() -> None:
             if not response.is_done:
-                loop.call_later(self._draw_latency_s(), apply_request)
+                delay_s = SLOW_LINK_DELAY_S if self.slow_link_counts[machine] else 0.0
+                loop.call_later(self._draw_latency_s() + delay_s, apply_request)
 
         def apply_request() -> None:
             if not is_lost(machine, STORE_MACHINE):

@@ -1,4 +1,4 @@
-"""What a replica knows beyond the ledger: the store's members, and when certificates and tokens expire."""
+"""What a replica knows beyond the ledger: faulty replicas and store members, and expiry times."""
 
 import asyncio
 import contextlib
@@ -9,12 +9,11 @@ from pathlib import Path
 
 from nodelease.api.authentication import Authenticator
 from nodelease.certificates import EXPIRY_WARNING_PERIOD, STORE_ROLE, read_expiry
-from nodelease.config import SiteConfig
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.identifiers import split_address
 from nodelease.protocol.resources import Principal
 from nodelease.protocol.tokens import EXPIRY_WARNING_PERIOD_S
-from nodelease.store.client import StoreClient
+from nodelease.scheduler.service.replica import Replica
 from nodelease.transport.endpoints import SERVICE_SERVER_NAME
 from nodelease.transport.tls import Identity, create_context
 
@@ -24,10 +23,10 @@ TOKEN_INTERVAL_S = 60.0
 
 
 class Health:
-    def __init__(
-        self, config: SiteConfig, name: str, store_client: StoreClient, authenticator: Authenticator
-    ) -> None:
-        self._store_client, self._authenticator = store_client, authenticator
+    def __init__(self, replica: Replica, authenticator: Authenticator) -> None:
+        config, name = replica.config, replica.name
+        self._store_client, self._authenticator = replica.store_client, authenticator
+        self._decision, self._disks = replica.leadership.decision, replica.disks.comparison
         self.token_expiry_times: dict[str, float] = {}  # The latest of each user with the role `urgent`.
         self.store_members_up: dict[str, bool] = {}  # Empty until the first probe.
         # The replica keeps the certificates that it has started with, whatever replaces their files.
@@ -36,7 +35,7 @@ class Health:
             for role in ("scheduler", STORE_ROLE)
         }
         self._replica_expiry_times: dict[str, float] = {}  # Of the other replicas that have answered.
-        self._other_replicas = [replica for replica in config.scheduler if replica.name != name]
+        self._other_replicas = [other for other in config.scheduler if other.name != name]
         self._context = create_context(config.tls_directory, Identity("scheduler", name), is_server=False)
 
     async def run(self) -> None:
@@ -80,6 +79,11 @@ class Health:
             f"store member {name} is down or cut off; `nodelease store status` has the details"
             for name, is_up in self.store_members_up.items()
             if not is_up
+        ]
+        warnings += [f"scheduler {name} {fault.description}" for name, fault in self._decision.faults]
+        warnings += [
+            f"store member {name} has a slow disk: a sync takes {self._disks.latencies_s[name]:.2f} s"
+            for name in self._disks.list_slow_members()
         ]
         for name, expiry_time in (self.certificate_expiry_times | self._replica_expiry_times).items():
             if expiry_time < time.time() + EXPIRY_WARNING_PERIOD.total_seconds():

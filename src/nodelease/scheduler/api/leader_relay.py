@@ -1,6 +1,6 @@
 """A follower forwards a call to a leader that its client cannot reach, instead of redirecting the client.
 
-Such a leader reaches the store and the nodes, so no failover replaces it. The client names it in `relay_to`.
+No failover replaces a leader that only some clients cannot reach. The client names it in `relay_to`.
 """
 
 import asyncio
@@ -44,13 +44,11 @@ class LeaderRelay:
         """Only the configured address of the present leader is ever dialled."""
         replica, address = self._replica, request.query.get("relay_to", "")
         name = self._names.get(address)
-        replica.reachability.call_count += 1
         try:
             return await handler(request)
         except web.HTTPTemporaryRedirect:
             if name is None or name == replica.name or name != replica.election.leader_name:
                 raise
-        replica.reachability.record_relay(name)
         body = await request.read()
         async with asyncio.TaskGroup() as group:
             exchange = group.create_task(self._forward_request(request, address, body))

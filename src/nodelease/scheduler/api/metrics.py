@@ -13,6 +13,7 @@ from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.resources import NodeState, PilotState, RunState, Status, UrgentRequest
 from nodelease.protocol.tasks import TaskState
 from nodelease.scheduler.api.health import Health
+from nodelease.scheduler.leadership.ranking import PARTS
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.replica import Replica
 
@@ -110,6 +111,7 @@ class Metrics(Collector):
         )
         if status is None or self._store_usage_fraction is None:
             return
+        yield from self._collect_faults()
         for name, description, value in (
             ("store_usage_ratio", "The store's size divided by its quota.", self._store_usage_fraction),
             ("urgent_available_nodes", "Nodes that can be had now.", status.urgent_available_node_count),
@@ -127,6 +129,24 @@ class Metrics(Collector):
         ):
             values = {state: counts.get(state, 0) for state in get_args(state_type)}
             yield _create_gauges(name, f"{name.replace('_', ' ').capitalize()} by state.", "state", values)
+
+    def _collect_faults(self) -> Iterator[GaugeMetricFamily]:
+        replica, disks = self._replica, self._replica.disks.comparison
+        faults = {(name, fault.part) for name, fault in replica.leadership.decision.faults}
+        family = GaugeMetricFamily(
+            "nodelease_replica_fault",
+            "1 if the replica is clearly worse than another in this part.",
+            labels=["replica", "part"],
+        )
+        for key in ((other.name, part) for other in replica.config.scheduler for part in PARTS):
+            family.add_metric(key, key in faults)
+        yield family
+        yield _create_gauges(
+            "store_member_slow_disk",
+            "1 if its syncs are clearly slower than another member's.",
+            "member",
+            {member.name: member.name in disks.list_slow_members() for member in replica.config.store},
+        )
 
 
 def _create_gauge(name: str, description: str, value: float) -> GaugeMetricFamily:

@@ -18,8 +18,8 @@ MIN_STEP_DELAY_S = 0.001
 BACKLOG_READ_S = 0.01
 
 
-class PartitionedError(UnavailableError):
-    """The leader reaches the store but not the nodes."""
+class ResignationError(UnavailableError):
+    """The leader reaches the store, but another replica would serve better."""
 
 
 class LeaderDriver(ABC):
@@ -34,6 +34,7 @@ class LeaderDriver(ABC):
         self._confirmed_at_s = read_clock_s()  # The start of the latest successful commit.
         self._has_ended = False
         self._resignation_cause: str | None = None
+        self.successor = ""  # After a resignation. If it is empty, any follower succeeds.
         self._commit_callbacks: list[Callable[[], None]] = []
 
     @abstractmethod
@@ -56,9 +57,9 @@ class LeaderDriver(ABC):
         self._has_ended |= self._read_clock_s() - self._confirmed_at_s > timeout_s
         return not self._has_ended
 
-    def resign(self, cause: str) -> None:
-        """End the term now, so that a replica that reaches more nodes takes over."""
-        self._has_ended, self._resignation_cause = True, cause
+    def resign(self, cause: str, successor: str = "") -> None:
+        """End the term now, so that another replica takes over."""
+        self._has_ended, self._resignation_cause, self.successor = True, cause, successor
         self.request_step()
 
     def call_after_commit(self, callback: Callable[[], None]) -> None:
@@ -92,15 +93,14 @@ class LeaderDriver(ABC):
                 await self._publish_output(output, deliver, needs_commit=needs_commit)
                 for callback in callbacks:
                     callback()
-                if self.scheduler.ledger.is_partitioned and len(self._config.scheduler) > 1:
-                    raise PartitionedError("most nodes are silent, so this replica resigns")
                 timer_delay_s = self.scheduler.get_next_step_time() - self.clock.read_time_s()
                 delay_s = min(timer_delay_s, self._get_heartbeat_delay_s())
                 await self._wait_for_request(max(delay_s, MIN_STEP_DELAY_S))
                 if self._read_clock_s() - started_at_s > self._config.timeouts.leader_timeout_s / 2:
                     await self._read_backlog()
             if self._resignation_cause is not None:
-                raise PartitionedError(f"{self._resignation_cause}, so this replica resigns")
+                successor = self.successor or "any follower"
+                raise ResignationError(f"{self._resignation_cause}, so this replica resigns for {successor}")
             raise UnavailableError(f"no commit for {self._config.timeouts.authority_timeout_s} s")
         finally:
             self._has_ended = True

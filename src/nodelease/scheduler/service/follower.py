@@ -21,10 +21,13 @@ class Follower:
         self._tasks = [group.create_task(self._mirror.run()), group.create_task(self._apply_changes())]
 
     @property
+    def is_loaded(self) -> bool:
+        return self._mirror.is_loaded and self._standby.pending_count <= MAX_WARM_PENDING_COUNT
+
+    @property
     def is_cold(self) -> bool:
         """Whether another follower would probably serve requests sooner."""
-        is_loading = not self._mirror.is_loaded or self._standby.pending_count > MAX_WARM_PENDING_COUNT
-        return is_loading or self._standby.lacks_most_agents
+        return not self.is_loaded or self._standby.lacks_most_agents
 
     async def catch_up(self, term: int, barrier_revision: int) -> Standby:
         await self._mirror.wait_for_revision(term, barrier_revision)

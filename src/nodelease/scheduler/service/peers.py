@@ -3,14 +3,22 @@
 import itertools
 import math
 from collections import OrderedDict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 
 import msgspec
 
 from nodelease.protocol.allocation import Allocation, PilotFenced, PilotHello, PilotToScheduler
 from nodelease.protocol.message import LeaderAnnouncement, Message
-from nodelease.protocol.node import AgentHello, AgentToScheduler, Grant, NodeReport, Probe, ProgramAnswer
-from nodelease.protocol.service_host import PilotProcess, ServiceToScheduler
+from nodelease.protocol.node import (
+    AgentHello,
+    AgentToScheduler,
+    Grant,
+    NodeReport,
+    Probe,
+    ProbeUnacknowledged,
+    ProgramAnswer,
+)
+from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
 from nodelease.scheduler.core import Output
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.service.cluster_time import ClusterClock
@@ -45,6 +53,8 @@ class Peers:
     def __init__(self, clock: ClusterClock) -> None:
         self._clock = clock
         self.program_answer_handlers: dict[int, Callable[[str, ProgramAnswer], None]] = {}  # By query id.
+        self.survey_nonce = 0.0  # Of the latest probes of `PeerSurvey`. Unlike the leader's, it is negative.
+        self.unacknowledged_connections: set[PeerConnection] = set()  # Of those probes.
         self._announced_times_s: OrderedDict[PeerConnection, float] = OrderedDict()  # The oldest first.
         # The agents whose latest announcement had no `peer_clock_s`, because they had not yet reported.
         self._unanchored_agents: OrderedDict[PeerConnection, None] = OrderedDict()
@@ -70,8 +80,20 @@ class Peers:
         }
 
     @property
-    def agent_count(self) -> int:
-        return len(self._agent_hellos)
+    def leader(self) -> LeaderDriver | None:
+        return self._leader
+
+    @property
+    def agent_names(self) -> Collection[str]:
+        return self._agent_hellos.keys()
+
+    def get_agent(self, name: str) -> PeerConnection | None:
+        return self._connections.get(("agent", name))
+
+    def list_service_hosts(self) -> list[PeerConnection]:
+        return [
+            connection for connection, hello in self._other_hellos.items() if isinstance(hello, ServiceHello)
+        ]
 
     def select_handler(self, peer: Identity) -> Handler | None:
         return self._handlers.get(peer.role)
@@ -244,6 +266,9 @@ class Peers:
             self._dispatch_message(connection, message, message)
         elif hello is None or isinstance(message, Hello):
             connection.close()
+        elif isinstance(message, ProbeUnacknowledged) and message.nonce < 0:
+            if message.nonce == self.survey_nonce:
+                self.unacknowledged_connections.add(connection)
         elif isinstance(message, ProgramAnswer):
             if handle_answer := self.program_answer_handlers.get(message.query_id):
                 handle_answer(connection.peer.name, message)

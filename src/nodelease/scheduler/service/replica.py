@@ -11,14 +11,14 @@ from nodelease.file_calls import FileCallPool
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.events.log import EventLog
-from nodelease.scheduler.service.agent_counts import answer_comparisons, resign_for_better_replica
 from nodelease.scheduler.service.cleanup import apply_retention, delete_pilot_data
-from nodelease.scheduler.service.client_reachability import ClientReachability
 from nodelease.scheduler.service.cluster_time import ClusterClock
-from nodelease.scheduler.service.driver import PartitionedError
+from nodelease.scheduler.service.disk_monitor import DiskMonitor
+from nodelease.scheduler.service.driver import ResignationError
 from nodelease.scheduler.service.follower import Follower
 from nodelease.scheduler.service.gateways.pool import GatewayPool
 from nodelease.scheduler.service.leader import Leader
+from nodelease.scheduler.service.leadership_monitor import LeadershipMonitor
 from nodelease.scheduler.service.liveness.monitor import ReplicaHeartbeat, ReplicaMonitor
 from nodelease.scheduler.service.peers import Peers
 from nodelease.scheduler.service.quorum_check import QuorumCheck
@@ -63,9 +63,11 @@ class Replica:
         self.leader: Leader | None = None  # Set while this replica leads.
         self.store_client = client
         self.quorum_check = QuorumCheck(lambda: client.get_entry(LEADER_KEY))
-        self.reachability = ClientReachability(config, name, client)
+        self.leadership = LeadershipMonitor(config, name, self.peers, client, self.handshakes, self._can_lead)
+        self.disks = DiskMonitor(config, name, client)
         self.log_reads = FileCallPool(LOG_READ_THREAD_COUNT)
         self._follower: Follower | None = None
+        self._is_campaigning = False
         self._started_at_s = read_clock_s()
 
     def select_handler(self, peer: Identity) -> Handler | None:
@@ -88,6 +90,13 @@ class Replica:
         self._has_changed.set()
         self._has_changed.clear()
 
+    def _can_lead(self) -> bool:
+        return (
+            self._is_campaigning
+            and self._clock.is_verified
+            and bool(self._follower and self._follower.is_loaded)
+        )
+
     def _get_min_silence_s(self) -> float:
         """Defer the election while peers may still be connecting to this replica."""
         # After `node_lease_s`, tasks run only under a live pilot, whose hello would have been a witness.
@@ -95,8 +104,11 @@ class Replica:
             return self.config.timeouts.node_lease_s
         if not self._clock.is_verified and len(self.config.scheduler) > 1:  # It would refuse open requests.
             return UNVERIFIED_TIMEOUT_FACTOR * self.config.timeouts.leader_timeout_s
+        if self.election.is_successor and self._can_lead():
+            return 0.0
         is_cold = self.handshakes.is_backlogged or read_clock_s() < self._started_at_s + MAX_BACKOFF_S
         is_cold |= self.gateways.is_cold or self._follower is None or self._follower.is_cold
+        is_cold |= self.leadership.decision.has_better_rival(read_clock_s())
         return COLD_TIMEOUT_FACTOR * self.config.timeouts.leader_timeout_s if is_cold else 0.0
 
     def _handle_gateway_loss(self, cause: str) -> None:
@@ -110,31 +122,37 @@ class Replica:
         return name in addresses and await is_connection_refused(addresses[name], timeout_s)
 
     async def run(self) -> None:
+        decision = self.leadership.decision
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self.leadership.run())
+            group.create_task(
+                self.disks.run(lambda: self.leader is not None, lambda: decision.latest_commit_s)
+            )
+            await self._run_terms()
+
+    async def _run_terms(self) -> None:
         while True:
-            is_partitioned = False
+            successor: str | None = None
             try:
                 async with asyncio.TaskGroup() as group:
                     self._follower = follower = Follower(
                         self.store_client, self.peers.create_standby(), group
                     )
                     tracking = group.create_task(self._clock.track_leader(self.store_client))
-                    answering = group.create_task(
-                        answer_comparisons(self.name, self.peers, self.store_client)
-                    )
-                    probing = group.create_task(self.reachability.report_unreachable_leader())
+                    self._is_campaigning = True
                     leadership = await self.election.campaign()
-                    probing.cancel()
-                    answering.cancel()
+                    self._is_campaigning = False
                     tracking.cancel()
                     await self._lead(leadership, follower)
             except* UnavailableError as errors:
-                is_partitioned = errors.subgroup(PartitionedError) is not None
+                if self.leader is not None and errors.subgroup(ResignationError) is not None:
+                    successor = self.leader.successor
                 _logger.warning("term %d ended: %s", leadership.writer.term, _get_first_error(errors))
             finally:
                 self.leader = None
                 self.peers.set_leader(None)
-            if is_partitioned:  # Another replica wins meanwhile.
-                await self.election.resign()
+            if successor is not None:  # Another replica wins meanwhile.
+                await self.election.resign(successor)
                 await asyncio.sleep(self.config.timeouts.authority_timeout_s)
 
     async def _lead(self, leadership: Leadership, follower: Follower) -> None:
@@ -154,9 +172,6 @@ class Replica:
             group.create_task(self.event_log.run(leader.codec.decode_values))
             group.create_task(delete_pilot_data(leader, self.store_client, self.config))
             group.create_task(apply_retention(leader, self.config))
-            if len(self.config.scheduler) > 1:
-                group.create_task(resign_for_better_replica(leader, self.peers, self.store_client))
-                group.create_task(self.reachability.resign_if_unreachable(leader))
             await leader.run(self.peers.deliver)
 
 

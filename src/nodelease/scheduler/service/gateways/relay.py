@@ -92,6 +92,9 @@ class GatewayEnd:
             agent.close()
 
     def _send_to_agent(self, agent: PeerConnection, message: SchedulerToAgent) -> None:
+        if isinstance(message, Probe) and message.nonce < 0:  # Of a `PeerSurvey`, which needs no report.
+            agent.send_probe(message)
+            return
         if not isinstance(message, RenewNode):  # The leader waits for the answer, even for an unchanged one.
             self._reports.pop(agent.serial_number, None)
         if isinstance(message, Probe) and message.program_query is None:  # An earlier heartbeat is no answer.

@@ -1,0 +1,71 @@
+# Leadership under gray faults
+
+## Problem
+
+Release 0.5.0 replaced a leader for silence, and had three separate rules for one that was alive. With one broken but living
+part, real clusters of 10 nodes showed this for all 60 observed seconds:
+
+| Fault | Result in 0.5.0 |
+| --- | --- |
+| A firewall rejects the leader's HTTP port | 0 of 11 requests granted. With `drop`, it failed over in about 5 s |
+| The leader's link drops packets above 1,500 bytes | 0 of 11, and no warning |
+| Only the leader's certificate has expired | 0 of 11 |
+| The Raft leader's fsync takes 0.4 s | At most 2 of 11. At 0.13 s, the median start latency was 1.6 s instead of 0.1 s |
+| The leader is cut from the service hosts | No pilot started or regrew |
+
+The rules also fired wrongly. A pause of all agents for 2 s during a request cost the term in 3 of 3 runs at 4,000 nodes, and so did
+a pause of 5/8 of them for 13 s. A replica that won while cut off led for up to 25 s. With one reachable replica of three, the other
+two alternated, and a grant took 28 s. Three requests under a throttled leader were `unavailable` although all ranks had started.
+
+The common cause: a leader judged itself by its own view, which cannot tell its fault from everybody's.
+
+## Decision
+
+All replicas measure the same four things, and one ranking compares them. [protocol.md](../docs/protocol.md) has the
+rules. The rejected options were not built.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Evidence of reaching an agent | Open connections outlive a cut by 15 s. Reports go only to the leader, and mistake a slow agent for a cut. Data sent every second leaves a connection in TCP's backoff for as long again as the cut has lasted | A keepalive, triggered by lowering `TCP_KEEPIDLE`. It wakes no agent. Data only while a request is stalled |
+| Sample | A random one: when half of the nodes die, two samples can differ by a factor of 2 | The 16 smallest hashes of the names |
+| Exchange | Direct calls fail in exactly the faults to report | One key for each replica in the store |
+| Freshness | The latest report: when all nodes fail, a follower's older report looks better | A report names the leader's report that preceded its measurement |
+| Order | Pairwise comparisons have cycles, because "within a factor of 2" is not transitive. A weighted score hides the cause | Each part in turn filters the candidates, whoever leads |
+| Successor | A vacant guard is a race that a faulty follower can win | The leader writes the successor's name into the guard. A 0.5.0 follower sees an ordinary leader |
+| Hold-down | Barring a former leader leaves no successor after three faults in a row | It needs 10 s of evidence instead of 2 s |
+| Test call | A TCP handshake misses the MTU and the certificate. A new endpoint is absent from 0.5.0 | `/v1/openapi.json` with 12 KB of headers, on a new connection |
+| Slow disk | Commit latency does not say which member is slow | etcd's `etcd_disk_wal_fsync_duration_seconds`, and `MoveLeader`, which only Raft's leader accepts |
+| A client's timeout | Longer timeouts delay the reaction to a dead path, and still repeat calls | `TCP_USER_TIMEOUT` and keepalives judge the path, and a follower judges the leader |
+
+A wrong guess, measured: a keepalive alone missed a one-way cut toward the service hosts, because their retransmissions ended the
+silence again and again. The leader now also sends them a message that they ignore, and two retransmissions count as a failure.
+
+## Time until service is back
+
+"Real" is the first grant after the fault in `tests/fault_harness/test_gray_faults.py`: 6 nodes, a network namespace for each
+daemon, and a new client with a deadline of 5 s every 0.5 s. Three such clusters shared 4 cores of a 32-core host with a load
+average of 50 to 90; stolen time was not recorded. In the starved run, three simulator processes used the same cores too.
+"Simulated" is the start of the next term, over 20 seeds.
+
+| Fault | Real | Missed of 30 | Real, starved | Simulated |
+| --- | --- | --- | --- | --- |
+| Rejected port | 4.0 s | 1 | 3.5 s | |
+| Dropped port | 5.0 s | 3 | 5.9 s | 3.8 to 4.8 s |
+| Only one replica is reachable | 4.8 s | 3 | 6.6 s | |
+| MTU of 1,500 bytes | 4.1 s | 0 | 8.7 s | 3.8 to 4.8 s |
+| Expired certificate | 4.3 s | 1 | 4.8 s | |
+| Cut from the nodes, with a request | 1.5 s | 0 | 2.8 s | 0.5 to 0.7 s |
+| Cut from the nodes, idle | | | | 3.0 to 4.1 s |
+| Cut from the service hosts | Requests are unaffected | 0 | | 2.9 to 4.0 s |
+| Raft leader's fsync of 0.3 s | 3.2 s | 0 | 4.0 s | |
+| 0.3 s of delay toward the store | | | | 5.8 to 7.6 s |
+| Only the client is rejected, dropped, or has the small MTU | 0.2, 0.5, 1.5 s; same leader | 0 | 1.0, 0.4, 1.2 s | |
+| All agents paused for 2 s | 2.2 s; same leader | 0 of 27 | 2.5 s | Same leader |
+
+## Costs
+
+- A leader that is cut off during a request used to resign after about 0.35 s. Asking a follower first takes 0.2 to 0.4 s more.
+- A slow link to the store misses the target of 5 s, because it delays the reports too.
+- Each replica makes one commit, two TLS handshakes and up to ten reads more in a second.
+- With production intervals the decision doubled the events of a simulator seed (244,000 instead of 119,000 for six seeds). The random
+  seeds therefore step it every 0.5 s (161,000), and `tests/simulation/test_leadership.py` uses the production intervals.

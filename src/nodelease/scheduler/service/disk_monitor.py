@@ -1,0 +1,90 @@
+"""Reads the sync latency of the store's members, and moves Raft's leadership away from a slow disk."""
+
+import asyncio
+import logging
+import math
+import re
+import ssl
+from collections.abc import Callable
+
+import aiohttp
+import grpc
+from aetcd import rpc
+
+from nodelease.config import SiteConfig, StoreMember
+from nodelease.protocol.clock import read_clock_s
+from nodelease.scheduler.leadership.disks import MIN_SLOW_SYNC_S, DiskComparison, SyncTotals
+from nodelease.store.client import StoreClient
+from nodelease.store.credentials import find_credentials
+
+SAMPLE_INTERVAL_S = 0.5  # While commits are slow.
+IDLE_SAMPLE_INTERVAL_S = 5.0
+CALL_TIMEOUT_S = 3.0
+_TOTAL_PATTERN = re.compile(rb"\netcd_disk_wal_fsync_duration_seconds_(?:sum|count) (\S+)")  # In this order.
+
+_logger = logging.getLogger(__name__)
+
+
+class DiskMonitor:
+    def __init__(self, config: SiteConfig, name: str, client: StoreClient) -> None:
+        self.comparison = DiskComparison()
+        self._config, self._name, self._client = config, name, client
+
+    async def run(self, is_leader: Callable[[], bool], get_commit_s: Callable[[], float]) -> None:
+        """Only the leader samples. `get_commit_s` returns the duration of its latest commit."""
+        if len(members := self._config.store) == 1:
+            return
+        credentials = find_credentials(self._config, self._name)
+        context = ssl.create_default_context(cafile=credentials.authority_path)
+        context.load_cert_chain(credentials.certificate_path)
+        async with aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=context),
+            headers={"Accept-Encoding": "identity"},
+            timeout=aiohttp.ClientTimeout(CALL_TIMEOUT_S),
+        ) as session:
+            sampled_at_s = -math.inf
+            while True:
+                await asyncio.sleep(SAMPLE_INTERVAL_S)
+                is_due = read_clock_s() > sampled_at_s + IDLE_SAMPLE_INTERVAL_S
+                if not is_leader():
+                    if is_due:
+                        self.comparison.record_totals({})
+                elif is_due or get_commit_s() > MIN_SLOW_SYNC_S:
+                    sampled_at_s = read_clock_s()
+                    totals = await asyncio.gather(*(_fetch_totals(session, m) for m in members))
+                    pairs = zip(members, totals, strict=True)
+                    self.comparison.record_totals({member.name: each for member, each in pairs if each})
+                    if self.comparison.list_slow_members():
+                        await self._move_leadership()
+
+    async def _move_leadership(self) -> None:
+        """Every member must be a running voter: one that rejoins selects the leader itself."""
+        channels = {channel.member.name: channel for channel in self._client.channels}
+        responses = await asyncio.gather(*(channel.get_status() for channel in channels.values()))
+        statuses = {
+            n: s for n, s in zip(channels, responses, strict=True) if s and s.leader and not s.isLearner
+        }
+        leader = next((name for name, s in statuses.items() if s.leader == s.header.member_id), None)
+        if len(statuses) < len(channels) or leader is None:
+            return
+        if (successor := self.comparison.select_successor(leader, read_clock_s())) is None:
+            return
+        _logger.warning(
+            "a sync takes %.3f s on store member %s and %.3f s on %s, so Raft's leadership moves there",
+            *(self.comparison.latencies_s[leader], leader, self.comparison.latencies_s[successor], successor),
+        )
+        self.comparison.record_move(read_clock_s())  # Also a failed move blocks commits for a moment.
+        request = rpc.MoveLeaderRequest(targetID=statuses[successor].header.member_id)
+        try:
+            await channels[leader].maintenance.MoveLeader(request, timeout=CALL_TIMEOUT_S)  # Only it accepts.
+        except grpc.RpcError as error:
+            _logger.warning("cannot move Raft's leadership to %s: %s", successor, error.details())
+
+
+async def _fetch_totals(session: aiohttp.ClientSession, member: StoreMember) -> SyncTotals | None:
+    try:
+        async with session.get(f"https://{member.address}/metrics") as response:
+            duration_s, sync_count = map(float, _TOTAL_PATTERN.findall(await response.read()))
+    except (aiohttp.ClientError, TimeoutError, ValueError):
+        return None
+    return SyncTotals(duration_s, sync_count)

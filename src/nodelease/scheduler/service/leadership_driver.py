@@ -1,0 +1,74 @@
+"""Runs a replica's `LeadershipDecision` on any event loop: asyncio, or the fault simulator's virtual time."""
+
+import contextlib
+import math
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+
+from nodelease.protocol.errors import UnavailableError
+from nodelease.scheduler.leadership.decision import LeadershipDecision
+from nodelease.scheduler.leadership.reports import ReplicaReport
+from nodelease.scheduler.service.peer_survey import SURVEY_DURATION_S, PeerSurvey
+from nodelease.scheduler.service.peers import Peers
+
+POLL_INTERVAL_S = 0.1
+FAST_POLL_INTERVAL_S = 0.025  # While the leader waits for answers.
+LEADER_READ_INTERVAL_S = 0.3  # Otherwise.
+
+
+class LeadershipDriver(ABC):
+    def __init__(self, name: str, peers: Peers, read_clock_s: Callable[[], float]) -> None:
+        self.decision = LeadershipDecision(name)
+        self._peers, self._read_clock_s = peers, read_clock_s
+        self._survey = PeerSurvey(peers)
+        self._survey_end_s, self._read_at_s = math.inf, -math.inf
+
+    @abstractmethod
+    def _can_lead(self) -> bool:
+        """Return whether this follower could start a term now."""
+
+    @abstractmethod
+    async def _sleep(self, duration_s: float) -> None: ...
+
+    @abstractmethod
+    async def _read_reports(self) -> dict[str, ReplicaReport]:
+        """Return the latest report of each replica, or raise `UnavailableError`."""
+
+    @abstractmethod
+    async def _write_report(self, report: ReplicaReport) -> None:
+        """Commit this replica's report, or raise `UnavailableError`."""
+
+    async def run_steps(self) -> None:
+        while True:
+            with contextlib.suppress(UnavailableError):
+                await self._run_step()
+            now_s = self._read_clock_s()
+            interval_s = FAST_POLL_INTERVAL_S if self.decision.needs_answers(now_s) else POLL_INTERVAL_S
+            await self._sleep(max(0.0, min(interval_s, self._survey_end_s - now_s)))
+
+    async def _run_step(self) -> None:
+        decision, now_s = self.decision, self._read_clock_s()
+        if now_s >= self._survey_end_s:
+            self._survey_end_s = math.inf
+            decision.finish_measurement(self._survey.count_peers())
+        is_read_due = now_s >= self._read_at_s + LEADER_READ_INTERVAL_S
+        if self._peers.leader is None or is_read_due or decision.needs_answers(now_s):
+            reports = await self._read_reports()
+            now_s = self._read_at_s = self._read_clock_s()
+            decision.record_reports(reports, now_s)
+        if (leader := self._peers.leader) is not None and leader.has_authority:
+            decision.set_role("leader")
+            if leader.scheduler.ledger.isolation_check is not None:
+                decision.record_stalled_request(now_s)
+        else:
+            decision.set_role("candidate" if leader is None and self._can_lead() else "unready")
+        if (resignation := decision.compare_replicas(now_s)) and leader is not None:
+            leader.resign(resignation.cause, resignation.successor)
+        if method := decision.start_measurement(now_s):
+            self._survey.send_probes(now_s, is_keepalive=method == "keepalive")
+            self._survey_end_s = self._read_clock_s() + SURVEY_DURATION_S
+        if decision.has_news:
+            try:
+                await self._write_report(decision.take_report(now_s))
+            finally:
+                decision.record_commit(self._read_clock_s() - now_s)

@@ -1,0 +1,122 @@
+"""`LeadershipDriver` on asyncio and etcd, with the measurements that need real sockets and clocks."""
+
+import asyncio
+import contextlib
+import os
+import ssl
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from nodelease.config import SchedulerReplica, SiteConfig
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.identifiers import split_address
+from nodelease.scheduler.leadership.reports import CallFailure, ReplicaReport
+from nodelease.scheduler.service.leadership_driver import LeadershipDriver
+from nodelease.scheduler.service.peers import Peers
+from nodelease.store.client import StoreClient
+from nodelease.store.replica_reports import fetch_reports, publish_report
+from nodelease.transport.endpoints import connect_socket
+from nodelease.transport.tls_layer import HandshakePool
+
+CALL_INTERVAL_S = 1.0
+CALL_TIMEOUT_S = 1.0
+LOAD_INTERVAL_S = 0.2
+MAX_LOOP_DELAY_S = 0.1
+MAX_CPU_FRACTION = 0.5
+MAX_CAUSE_LENGTH = 80  # All reports must fit in one packet of 1,500 bytes.
+# The call and its response each exceed a jumbo frame. It needs no token, and changes nothing.
+_PADDING = f"X-Padding: {'x' * 6000}\r\n" * 2
+_REQUEST = f"GET /v1/openapi.json HTTP/1.0\r\n{_PADDING}\r\n".encode()
+
+
+class LeadershipMonitor(LeadershipDriver):
+    def __init__(
+        self,
+        config: SiteConfig,
+        name: str,
+        peers: Peers,
+        client: StoreClient,
+        handshakes: HandshakePool,
+        can_lead: Callable[[], bool],
+    ) -> None:
+        super().__init__(name, peers, read_clock_s)
+        self._name, self._client, self._handshakes, self._is_ready = name, client, handshakes, can_lead
+        self._others = [replica for replica in config.scheduler if replica.name != name]
+        self._authority_path = Path(config.tls_directory, "ca.pem")
+        self._delay_count = 0  # Of this event loop.
+
+    async def run(self) -> None:
+        if not self._others:
+            return
+        context = ssl.create_default_context(cafile=self._authority_path)
+        async with asyncio.TaskGroup() as group:
+            for replica in self._others:
+                group.create_task(self._call_periodically(replica, context))
+            group.create_task(self._track_load())
+            await self.run_steps()
+
+    def _can_lead(self) -> bool:
+        return self._is_ready()
+
+    async def _sleep(self, duration_s: float) -> None:
+        await asyncio.sleep(duration_s)
+
+    async def _read_reports(self) -> dict[str, ReplicaReport]:
+        values, reports = await fetch_reports(self._client), {}
+        for replica in self._others:
+            with contextlib.suppress(msgspec.DecodeError):
+                reports[replica.name] = msgspec.msgpack.decode(
+                    values.get(replica.name, b""), type=ReplicaReport
+                )
+        return reports
+
+    async def _write_report(self, report: ReplicaReport) -> None:
+        await publish_report(self._client, self._name, msgspec.msgpack.encode(report))
+
+    async def _track_load(self) -> None:
+        while True:
+            started_at_s, cpu_s = read_clock_s(), time.process_time()
+            await asyncio.sleep(LOAD_INTERVAL_S)
+            now_s = read_clock_s()
+            is_delayed = now_s > started_at_s + LOAD_INTERVAL_S + MAX_LOOP_DELAY_S
+            self._delay_count += is_delayed
+            is_computing = time.process_time() - cpu_s > MAX_CPU_FRACTION * (now_s - started_at_s)
+            if is_delayed or is_computing or self._handshakes.is_backlogged:
+                self.decision.record_cpu_shortage(now_s)
+
+    async def _call_periodically(self, replica: SchedulerReplica, context: ssl.SSLContext) -> None:
+        """A failure is discarded if this process was delayed meanwhile, which may have caused it."""
+        while True:
+            started_at_s, delay_count = read_clock_s(), self._delay_count
+            failure = await send_test_call(replica.http_address, context)
+            if failure is None or self._delay_count == delay_count:
+                self.decision.record_call(replica.name, failure)
+            await asyncio.sleep(started_at_s + CALL_INTERVAL_S - read_clock_s())
+
+
+async def send_test_call(address: str, context: ssl.SSLContext) -> CallFailure | None:
+    """Call `address` as a new client does: on a new connection, and with a check of its certificate."""
+    try:
+        tcp_socket = await connect_socket(address, CALL_TIMEOUT_S)
+    except OSError as error:
+        return CallFailure(os.strerror(error.errno) if error.errno else "no connection is accepted")
+    try:
+        async with asyncio.timeout(CALL_TIMEOUT_S):
+            reader, writer = await asyncio.open_connection(
+                sock=tcp_socket, ssl=context, server_hostname=split_address(address)[0]
+            )
+            try:
+                writer.write(_REQUEST)
+                await reader.readexactly(len(_REQUEST))
+            finally:
+                writer.transport.abort()
+    except ssl.SSLCertVerificationError as error:
+        return CallFailure(error.verify_message[:MAX_CAUSE_LENGTH])
+    except TimeoutError:
+        return CallFailure("the transfer stalls", is_stall=True)
+    except (OSError, EOFError):  # An overloaded listener also closes connections.
+        return CallFailure("the connection ends early", is_stall=True)
+    return None
