@@ -56,7 +56,10 @@ FINISHING_CASES = {
         f"cat out | (sleep 0.1; cat) >part; mv part out; done) & {WRITE_ROWS} >p"
     ),
     "work_without_wait": f"(await_reaping; {WRITE_ROWS} >out) &",
-    "other_group": f"exec > >(exec setsid sh -c ': >left; sort -n >out'); await_file left; {WRITE_ROWS}",
+    "other_group": (
+        "exec > >(exec setsid sh -c ': >left; sort -n >part; sleep 0.3; mv part out'); "
+        f"await_file left; {WRITE_ROWS}"
+    ),
 }
 MONITOR_CASES = {  # Test ID: (script, the name of its process)
     "program": ("sleep 600 & await_sleep", "sleep"),
@@ -77,6 +80,7 @@ UNFINISHED_READER_CASES = {
     "inline_program_on_a_named_pipe": (
         f'mkfifo p; "$0" - <<EOF &\n{INLINE_PROGRAM.format(repr("p"))}\nEOF\necho result >p'
     ),
+    "named_pipe_on_a_descriptor": "mkfifo p; (: >reading; exec sleep 600) 3<p & echo >p; await_file reading",
     "subshell": "mkfifo p; (cat p | (: >reading; sleep 600); :) & echo >p; await_file reading",
     # No observation tells these from a slow filter.
     "shell_on_a_pipe": "echo ': >reading; sleep 600' | sh >log & await_file reading",
@@ -275,7 +279,7 @@ def test_rank_names_the_processes_that_were_killed(prologue, script, expected_ex
 
 
 def test_failed_inspection_is_repeated():
-    script = FINISHING_CASES["other_group"].replace("sort", "sleep 0.3; sort")
+    script = FINISHING_CASES["other_group"]
     outcome, text = run_script(NO_TIMEOUT + FAILING_INSPECTION_SCRIPT.format(3), script)
     assert (outcome.exit_code, outcome.kill_reason, text) == (0, "", ROWS)
 

@@ -181,7 +181,8 @@ UNSPARED_READER_CASES = {
     "reader_that_commits": "gzip -dc rows.gz | sh -c '$PYTHON count plain; : >count.txt'",
     "named_pipe": "mkfifo p; gzip -dc rows.gz >p & $PYTHON count plain <p",
     "named_pipe_of_a_writer_that_catches_to_die": "mkfifo p; $PYTHON dying >p & $PYTHON count plain <p",
-    "behind_sort": "(echo; exec sleep 600) | tee >(sort >/dev/null) | $PYTHON count plain",
+    "beside_sort": "(echo; exec sleep 600) | tee >(sort >/dev/null) | $PYTHON count plain",
+    "behind_sort": "gzip -dc rows.gz | sort | $PYTHON count plain",
 }
 
 
