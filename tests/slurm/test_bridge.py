@@ -347,6 +347,32 @@ def test_state_of_the_script_decides_the_report(job_state, script_state, expecte
     )
 
 
+@pytest.mark.parametrize(
+    ("exit_delay_s", "is_bridge_restarted", "expected_state"),
+    [(10, False, "succeeded"), (74, False, "failed"), (10, True, "failed")],
+)
+def test_success_counts_if_it_provably_precedes_the_timeout(
+    exit_delay_s, is_bridge_restarted, expected_state
+):
+    driver = Driver()
+    driver.jobs, driver.script_states = [HELD_JOB], {"scan.5": "pending"}
+    driver.set_transfer(job_id="9", nodes=["n1", "n2"])
+    assert isinstance(driver.run_until_change(), ReleaseJob)
+    released_at_s = driver.now_s
+    driver.set_transfer(job_id="9", nodes=["n1", "n2"], is_started=True)
+    driver.jobs, driver.script_states = [replace(HELD_JOB, state="running")], {"scan.5": "started"}
+    if is_bridge_restarted:
+        driver.bridge = Driver().bridge
+    driver.run_until_change(1)
+    driver.script_states = {"scan.5": "succeeded"}
+    driver.bridge.handle_script_states(driver.script_states, released_at_s + exit_delay_s)
+    driver.now_s, driver.jobs = released_at_s + 80, [replace(HELD_JOB, state="failed", timeout_after_s=75)]
+    driver.run_until_change(5)
+    [report] = driver.report.transfers
+    assert report.state == expected_state
+    assert expected_state == "succeeded" or "its script exited with 0" in report.reason
+
+
 @pytest.mark.parametrize(("job_state", "remaining_s"), [("running", 2), ("failed", 100), (None, 100)])
 def test_refusal_follows_the_claim_of_the_script(job_state, remaining_s):
     driver = Driver()

@@ -23,16 +23,17 @@ from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.pool import NodeType
 
 JOBS = """\
-5_0|nl-holder|me|RUNNING|9|n1|None|(null)
-5_1|nl-holder|me|PENDING|9||Resources|(null)
-5_2|nl-holder|other|RUNNING|9|n2|None|(null)
-5_3|NL-holder|me|RUNNING|9|n2|None|(null)
-6_0|nl-loan|me|FAILED|9|n3|NonZeroExitCode|(null)
-6_1|nl-loan|me|COMPLETING|9|n4|None|(null)
-7|nl-transfer|other|PENDING|0||JobHeldUser|scan.5
-8|nl-transfer|me|DEADLINE|9||DeadLine|scan.6
-9|nl-transfer|me|CANCELLED|9|n[5-6]|None|scan.7
-10|nl-transfer|me|CONFIGURING|9|n[5-6]|None|scan.8
+5_0|nl-holder|me|RUNNING|9|n1|N/A|N/A|None|(null)
+5_1|nl-holder|me|PENDING|9||N/A|N/A|Resources|(null)
+5_2|nl-holder|other|RUNNING|9|n2|N/A|N/A|None|(null)
+5_3|NL-holder|me|RUNNING|9|n2|N/A|N/A|None|(null)
+6_0|nl-loan|me|FAILED|9|n3|N/A|N/A|NonZeroExitCode|(null)
+6_1|nl-loan|me|COMPLETING|9|n4|N/A|N/A|None|(null)
+7|nl-transfer|other|PENDING|0||N/A|N/A|JobHeldUser|scan.5
+8|nl-transfer|me|DEADLINE|9||N/A|N/A|DeadLine|scan.6
+9|nl-transfer|me|CANCELLED|9|n[5-6]|1000|1030|None|scan.7
+10|nl-transfer|me|CONFIGURING|9|n[5-6]|N/A|N/A|None|scan.8
+11|nl-transfer|me|TIMEOUT|9|n7|1000|1075|TimeLimit|scan.9
 """
 
 
@@ -51,7 +52,9 @@ def test_parse_jobs():
         ("8", "transfer", "not_started", "scan.6"),
         ("9", "transfer", "failed", "scan.7"),
         ("10", "transfer", "running", "scan.8"),
+        ("11", "transfer", "failed", "scan.9"),
     ]
+    assert {job.id: job.timeout_after_s for job in jobs if job.timeout_after_s} == {"11": 75}
     assert [job.id for job in jobs if job.has_crashed] == ["6_0"]
 
 

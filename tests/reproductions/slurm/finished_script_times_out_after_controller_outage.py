@@ -6,7 +6,7 @@ Steps: slurmctld stops while a granted script runs. The script exits with 0, and
 Promise: JOB-5, "A rank that exited in time becomes neither timed_out by a report in transit nor lost".
 Expected: the request is `succeeded`, as the wrapper has recorded in `output_directory/scripts/`.
 Got (0063adee): it is `failed`, "job N: TIMEOUT (TimeLimit)".
-Cause: integrations/slurm/transfers.py:137 lets the recorded success override only the job state FAILED.
+Cause: integrations/slurm/transfers.py let the recorded success override only the job state FAILED.
 """
 
 import signal

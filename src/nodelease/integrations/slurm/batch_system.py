@@ -34,6 +34,7 @@ class Job:
     detail: str = ""  # The batch system's own words for the state.
     has_crashed: bool = False  # Its script failed by itself.
     is_blocked: bool = False  # It waits because of a limit or a setting, and not for its turn.
+    timeout_after_s: float = 0.0  # From its start until the batch system ended it for its time limit, if so.
 
     @property
     def is_waiting(self) -> bool:
@@ -60,6 +61,9 @@ class BatchSystem(Protocol):
 
         The states are None if they cannot be read. `recorded_keys` has the transfers' keys by job id.
         """
+
+    def read_script_states(self) -> dict[str, ScriptState] | None:
+        """Return them as `list_jobs` does, also while the batch system is down."""
 
     def list_windows(self) -> list[Window]: ...
 

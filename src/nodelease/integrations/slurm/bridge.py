@@ -99,6 +99,7 @@ class Bridge:
         self, jobs: list[Job], now_s: float, script_states: Mapping[str, ScriptState] | None = {}
     ) -> None:
         self._transfers.update_scripts(script_states)
+        self._transfers.record_successes(script_states, now_s)
         self._jobs, self._is_listing_valid = {job.id: job for job in jobs}, True
         self._listed_at_s = self._called_at_s = now_s
         self._listing_errors.pop(ListJobs, None)
@@ -108,6 +109,10 @@ class Bridge:
         live = {(job.node, job.id) for job in jobs if not job.has_ended}
         nodes = self._state.nodes if self._state else []
         self._ended_holder_ids = {n.name: n.holder_id for n in nodes if (n.name, n.holder_id) not in live}
+
+    def handle_script_states(self, script_states: Mapping[str, ScriptState] | None, now_s: float) -> None:
+        """The listing of the jobs has failed."""
+        self._transfers.record_successes(script_states, now_s)
 
     def handle_requirements(self, requirements: ScriptRequirements, now_s: float) -> None:
         self._called_at_s = now_s

@@ -14,6 +14,7 @@ import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
+from dataclasses import replace
 from pathlib import Path
 
 from ClusterShell.NodeSet import NodeSet
@@ -52,7 +53,7 @@ from nodelease.protocol.host_lists import format_ordered_host_list, get_sort_key
 from nodelease.protocol.inheritance import unpack_variables
 from nodelease.protocol.pool import NodeType, ScriptRequirements, Transfer
 
-JOB_FIELDS = ("%i", "%j", "%u", "%T", "%Q", "%N", "%r", "%k")
+JOB_FIELDS = ("%i", "%j", "%u", "%T", "%Q", "%N", "%S", "%e", "%r", "%k")
 JOB_KINDS: tuple[JobKind, ...] = ("holder", "loan", "transfer")
 WAITING_STATES = ("PENDING", "REQUEUED", "REQUEUE_FED", "REQUEUE_HOLD", "RESV_DEL_HOLD", "SPECIAL_EXIT")
 FAILED_STATES = (
@@ -140,12 +141,12 @@ class SlurmSystem:
         if self._pool.urgent_partition is None:
             return self._read_jobs({}), {}
         for _ in range(MAX_LISTING_COUNT):  # Until both parts are of one moment.
-            script_states, jobs = self._read_script_states(), self._read_jobs(recorded_keys)
-            if script_states == self._read_script_states():
+            script_states, jobs = self.read_script_states(), self._read_jobs(recorded_keys)
+            if script_states == self.read_script_states():
                 break
         return jobs, script_states
 
-    def _read_script_states(self) -> dict[str, ScriptState] | None:
+    def read_script_states(self) -> dict[str, ScriptState] | None:
         try:
             states, self._script_error = self._scripts.read_states(), ""
         except UnavailableError as error:
@@ -384,13 +385,15 @@ def _read_job_rows(fields: Sequence[str], *options: str) -> list[list[str]]:
 def parse_jobs(rows: list[list[str]], job_name: str, own_user: str, *, has_other_users: bool) -> list[Job]:
     kinds = {f"{job_name}-{kind}": kind for kind in JOB_KINDS}
     jobs = []
-    for job_id, name, user, state_name, priority, nodes, reason, comment in rows:
+    for job_id, name, user, state_name, priority, nodes, start, end, reason, comment in rows:
         if name not in kinds:  # squeue may ignore the case of a name.
             continue
         state, detail = _convert_state(state_name, priority, nodes), f"{state_name} ({reason})"
         if kinds[name] == "transfer":
             owner = user if has_other_users else None
-            jobs.append(Job(job_id, "transfer", state, "", comment, owner, detail, state_name == "FAILED"))
+            job = Job(job_id, "transfer", state, "", comment, owner, detail, state_name == "FAILED")
+            has_timed_out = state_name == "TIMEOUT" and start.isdecimal() and end.isdecimal()
+            jobs.append(replace(job, timeout_after_s=int(end) - int(start)) if has_timed_out else job)
         elif user == own_user:
             key = (
                 comment.removeprefix(HOLDER_COMMENT_PREFIX)

@@ -49,7 +49,11 @@ def run_bridge(
 def _execute_call(system: BatchSystem, bridge: Bridge, call: calls.Call) -> None:
     match call:
         case calls.ListJobs():
-            jobs, script_states = system.list_jobs(call.recorded_keys)
+            try:
+                jobs, script_states = system.list_jobs(call.recorded_keys)
+            except UnavailableError:
+                bridge.handle_script_states(system.read_script_states(), read_clock_s())
+                raise
             bridge.handle_jobs(jobs, read_clock_s(), script_states)
             return
         case calls.ListWindows():

@@ -20,13 +20,16 @@ from nodelease.protocol.pool import PoolState, ScriptRequirements, Transfer, Tra
 REFUSAL_MARGIN_S = 3.0
 HOLDER_EXIT_TIMEOUT_S = 10.0  # After the job's release, holders that remain on its nodes are cancelled.
 MAX_SUBMISSION_COUNT = 2  # Each followed by a listing that lacks the job.
+JOB_TIME_ERROR_S = 2.0  # Slurm rounds a job's start and end to seconds.
 
 
 @dataclass(slots=True)
 class _Progress:
     submission_count: int = 0
     submission_due_s: float = -math.inf
+    release_planned_at_s: float = -math.inf  # For the first time. The job has not started earlier.
     released_at_s: float = math.inf
+    succeeded_by_s: float = math.inf  # When the script's success was first read.
     cancelled_holder_ids: frozenset[str] = frozenset()
     error: str = ""
     requirements: ScriptRequirements | None = None
@@ -71,6 +74,11 @@ class TransferPlanner:
     def update_scripts(self, script_states: Mapping[str, ScriptState] | None) -> None:
         self._script_states, self.are_scripts_readable = script_states or {}, script_states is not None
         self._deleted_keys &= self._script_states.keys()
+
+    def record_successes(self, script_states: Mapping[str, ScriptState] | None, now_s: float) -> None:
+        for key, progress in self._progress.items():
+            if script_states and script_states.get(key) == "succeeded":
+                progress.succeeded_by_s = min(progress.succeeded_by_s, now_s)
 
     def update_requirements(self, requirements: ScriptRequirements) -> None:
         progress, self._called = self._called, None
@@ -143,13 +151,12 @@ class TransferPlanner:
             return "refused", f"{name} did not start by the deadline: {cause}"
         if job_state in ("running", "ending"):
             return "running", None
-        # The job also fails if a controller has started it again, and it has not repeated its script.
-        if (
-            job is not None
-            and job_state == "failed"
-            and not (job.has_crashed and script_state == "succeeded")
-        ):
-            return "failed", f"{name}: {job.detail}"
+        if job is not None and job_state == "failed":
+            if script_state != "succeeded":
+                return "failed", f"{name}: {job.detail}"
+            # The job crashes if a controller has started it again, and it has not repeated its script.
+            if not (job.has_crashed or _has_succeeded_before_timeout(job, self._progress[transfer.key])):
+                return "failed", f"{name}: {job.detail}; its script exited with 0, but possibly after that"
         if "succeeded" in (script_state, job_state):
             return "succeeded", None
         if script_state == "failed":
@@ -161,7 +168,9 @@ class TransferPlanner:
         # A request whose calls fail must not keep the others waiting.
         for transfer in sorted(self._transfers, key=lambda t: bool(self._progress[t.key].error)):
             if call := self._plan_transfer(transfer, jobs, now_s, may_refresh):
-                self._called = self._progress[transfer.key]
+                progress = self._called = self._progress[transfer.key]
+                if isinstance(call, ReleaseJob) and progress.release_planned_at_s == -math.inf:
+                    progress.release_planned_at_s = now_s
                 return call
         current_jobs = {_find_job(transfer, jobs) for transfer in self._transfers}
         orphans = [job for job in jobs.values() if job.kind == "transfer" and job not in current_jobs]
@@ -218,6 +227,11 @@ class TransferPlanner:
         if not holders or now_s < progress.released_at_s + HOLDER_EXIT_TIMEOUT_S:
             return None
         return CancelJobs([holder.id for holder in holders], is_waiting_only=False)
+
+
+def _has_succeeded_before_timeout(job: Job, progress: _Progress) -> bool:
+    """A script can exit with 0 after Slurm has killed its steps. Only durations are compared, not clocks."""
+    return progress.succeeded_by_s - progress.release_planned_at_s + JOB_TIME_ERROR_S < job.timeout_after_s
 
 
 def _find_job(transfer: Transfer, jobs: Mapping[str, Job]) -> Job | None:
