@@ -202,12 +202,7 @@ def test_renewal_from_before_a_restart_does_not_end_the_pilot():
     assert pilot.record.state == "ended"
 
 
-SECOND_TERM = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the time of a report is not stored"
-)
-
-
-@pytest.mark.parametrize("term_count", [0, 1, pytest.param(2, marks=SECOND_TERM)])
+@pytest.mark.parametrize("term_count", [0, 1, 2])
 def test_allocation_states_the_period_since_the_last_report_of_tasks(monkeypatch, term_count):
     cluster = Cluster(1)
     cluster.start_pilot("a", 1)
@@ -224,3 +219,25 @@ def test_allocation_states_the_period_since_the_last_report_of_tasks(monkeypatch
     send_renewal(cluster, "a", {})  # As during a recovery.
     allocation = pilots.build_allocation(cluster.scheduler.ledger, cluster.scheduler.get_pilot("a"), [])
     assert allocation.unobserved_period_s == pytest.approx((report_time_s, cluster.now_s), abs=0.1)
+
+
+def test_period_without_reports_outlasts_a_term_and_ends_at_the_next_report(monkeypatch):
+    def get_period_start_after_election():
+        monkeypatch.setattr(
+            "tests.scheduler.harness.Scheduler", partial(Scheduler, previous_time_s=cluster.now_s)
+        )
+        cluster.elect_leader()
+        scheduler = cluster.scheduler
+        return pilots.build_allocation(scheduler.ledger, scheduler.get_pilot("a"), []).unobserved_period_s[0]
+
+    cluster = Cluster(1)
+    pilot = cluster.start_pilot("a", 1)
+    send_renewal(cluster, "a", {"running": 1})
+    report_time_s = cluster.now_s
+    incarnations.end_incarnation(cluster.scheduler.ledger, pilot, "the process exited", is_dead=True)
+    cluster.advance_time(20)
+    assert get_period_start_after_election() == pytest.approx(report_time_s, abs=0.1)
+    cluster.advance_time(20)
+    send_renewal(cluster, "a", {"running": 1})
+    cluster.advance_time(0)
+    assert get_period_start_after_election() == pytest.approx(cluster.now_s, abs=0.1)

@@ -131,6 +131,7 @@ class PilotRecord(StoredRecord):
     closed_time_s: float = 0.0  # When its process was last ended for lack of use.
     is_deleted: bool = False  # Its data is being deleted, and then this record is.
     has_final_counts: bool = False  # Its latest process has confirmed `task_counts` under a seal, and ended.
+    unobserved_since_s: float | None = None  # Set while its process is replaced, or silent since an election.
 
     @property
     def key(self) -> str:

@@ -61,6 +61,14 @@ def start_incarnation(ledger: Ledger, pilot: Pilot) -> None:
     set_lease_timer(ledger, pilot)
 
 
+def get_unobserved_time(ledger: Ledger, pilot: Pilot) -> float:
+    """Return the time since which no leader has had a report of the tasks of `pilot`."""
+    stored_time_s = pilot.record.unobserved_since_s
+    return max(
+        pilot.reported_time_s, ledger.leaderless_period_s[0] if stored_time_s is None else stored_time_s
+    )
+
+
 def end_incarnation(ledger: Ledger, pilot: Pilot, reason: str, *, is_dead: bool) -> None:
     """Fence the current incarnation, and start the next if the pilot needs one."""
     record = pilot.record
@@ -69,7 +77,7 @@ def end_incarnation(ledger: Ledger, pilot: Pilot, reason: str, *, is_dead: bool)
         return
     if not is_dead:
         record.predecessors.append(msgspec.structs.replace(incarnation, since_time_s=ledger.now_s))
-    pilot.endpoint = None
+    pilot.endpoint, record.unobserved_since_s = None, get_unobserved_time(ledger, pilot)
     ledger.outbox.fenced_pilots.append(PilotProcess(pilot.name, incarnation.number))
     ledger.outbox.service_hosts[incarnation.service_host] = None
     ledger.mark_pilot(pilot)

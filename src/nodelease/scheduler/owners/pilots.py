@@ -22,7 +22,7 @@ from nodelease.protocol.message import LeaseTimeouts
 from nodelease.protocol.resources import DEFAULT_NOTICE_S, PilotResize, PilotSpec
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.owners.incarnations import set_lease_timer, start_incarnation
+from nodelease.scheduler.owners.incarnations import get_unobserved_time, set_lease_timer, start_incarnation
 from nodelease.scheduler.owners.limits import (
     ACTIVE_STATES,
     check_larger_minimum,
@@ -39,6 +39,7 @@ MIN_OPEN_DURATION_S = 30.0  # The process of a pilot without nodes stays this lo
 MAX_PREPARED_QUEUE_LENGTH = 8  # In a queue this short a pilot may start soon, so its process starts at once.
 MAX_USER_IDLE_PROCESS_COUNT = 100  # Of pilots that are queued or have ended. Each takes about 35 MiB.
 KEPT_START_CALL_COUNT = 8
+UNOBSERVED_RENEWAL_COUNT = 3  # After a failover within this many intervals, no pilot's record is rewritten.
 
 
 def _validate_spec(ledger: Ledger, spec: PilotSpec, user: str, *, is_admin: bool) -> None:
@@ -152,6 +153,18 @@ def recover_pilots(ledger: Ledger) -> None:
         for node in pilot.loaned_nodes.values():
             if isinstance(node.state, Granted):
                 track_loan(ledger, node, node.state)
+    due_time_s = (
+        ledger.leaderless_period_s[0] + UNOBSERVED_RENEWAL_COUNT * ledger.timeouts.pilot_renewal_interval_s
+    )
+    ledger.timers.set("unobserved", due_time_s, lambda: _store_unobserved_times(ledger))
+
+
+def _store_unobserved_times(ledger: Ledger) -> None:
+    """Otherwise the next leader would count the downtime before this term as the tasks' work."""
+    for pilot in ledger.running_pilots.values():
+        if pilot.record.unobserved_since_s is None and pilot.reported_time_s < ledger.leaderless_period_s[1]:
+            pilot.record.unobserved_since_s = ledger.leaderless_period_s[0]
+            ledger.save(pilot.record)
 
 
 def _raise_lease_timeouts(ledger: Ledger, pilot: Pilot) -> None:
@@ -279,6 +292,9 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
     ledger.loss_meter.apply_losses(pilot.name, renew.losses)
     if renew.task_counts:
         pilot.reported_time_s = ledger.now_s
+        if record.unobserved_since_s is not None:
+            record.unobserved_since_s = None
+            ledger.save(record)
         # These figures are for display, so they are stored only with the record's next change.
         record.task_counts, record.wait_reason = renew.task_counts, renew.wait_reason
         record.killed_slot_s, record.completed_slot_s = renew.killed_slot_s, renew.completed_slot_s
@@ -369,5 +385,5 @@ def build_allocation(ledger: Ledger, pilot: Pilot, nodes: Iterable[Node]) -> All
         not record.predecessors,
         record.lease_timeouts,
         seal_id=pilot.seal.id if pilot.seal else 0,
-        unobserved_period_s=(max(pilot.reported_time_s, ledger.leaderless_period_s[0]), ledger.now_s),
+        unobserved_period_s=(get_unobserved_time(ledger, pilot), ledger.now_s),
     )
