@@ -10,4 +10,4 @@
 the node, so it would trade a notice for a refusal. Only reclaims without a deadline could have it, and a `Revoke` does not say
 which those are.
 
-**Test.** `test_tasks_get_the_signal_of_a_delayed_revoke` in `tests/agent/test_kill_times.py` is expected to fail.
+**Test.** `test_delay_of_a_revoke_shortens_the_notice_and_not_the_handoff` in `tests/agent/test_kill_times.py` asserts this [limit](../inherent-limits.md).

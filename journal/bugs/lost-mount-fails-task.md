@@ -10,4 +10,4 @@ The other half of K-8 stays open: without `retries`, the tasks that reveal a bro
 
 **Cost.** A task whose working directory was deleted after its use now fails after 12 minutes.
 
-**Tests.** `test_task_outlasts_a_lost_mount_of_a_working_directory_that_has_existed`, and `test_broken_node_fails_no_task_without_retries` as an expected failure, in `tests/pilot/test_node_faults.py`. The test of a misspelled directory there had the same directory for its sound tasks, and now has another.
+**Tests.** `test_task_outlasts_a_lost_mount_of_a_working_directory_that_has_existed`, and `test_without_retries_only_the_tasks_that_reveal_a_broken_node_fail`, in `tests/pilot/test_node_faults.py`. The test of a misspelled directory there had the same directory for its sound tasks, and now has another.

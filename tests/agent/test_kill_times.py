@@ -2,11 +2,11 @@
 
 import pytest
 
-from nodelease.agent.effects import SetKillTimer, SignalProcesses
+from nodelease.agent.effects import CloseContainment, SetKillTimer, SignalProcesses
 from nodelease.agent.fence import Fence
 from nodelease.config import Timeouts
 from nodelease.protocol.node import NodeDescription, Revoke
-from tests.agent.test_fence import ATTACH, GRANT, LAUNCH, LOAN, LONG_REVOKE, RANK_GRANT, Driver
+from tests.agent.test_fence import ATTACH, GRANT, LAUNCH, LOAN, LONG_REVOKE, RANK_GRANT, TIMER, Driver
 
 
 def run_fence(grant, *, teardown_s=0.0, revoke=None):
@@ -55,17 +55,12 @@ def test_suspension_counts_against_no_walltime():
     assert fence.state == "owned"
 
 
-@pytest.mark.parametrize(
-    "arrival_s",
-    [
-        1.0,
-        pytest.param(
-            6.0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="`kill_at_s` is an absolute time"
-            ),
-        ),
-    ],
-)
-def test_tasks_get_the_signal_of_a_delayed_revoke(arrival_s):
-    assert Driver([GRANT, LAUNCH, arrival_s, Revoke(6, 0.0, 5.0)]).select_effects(SignalProcesses)
+@pytest.mark.parametrize(("arrival_s", "is_signalled"), [(1.0, True), (4.0, True), (6.0, False)])
+def test_delay_of_a_revoke_shortens_the_notice_and_not_the_handoff(arrival_s, is_signalled):
+    driver = Driver([GRANT, LAUNCH, arrival_s, Revoke(6, 0.0, 5.0)])
+    assert bool(driver.select_effects(SignalProcesses)) == is_signalled
+    if is_signalled:
+        assert not driver.select_effects(CloseContainment)
+        driver.apply_event(5.0)
+        driver.apply_event(TIMER)
+    assert driver.select_effects(CloseContainment)

@@ -98,8 +98,7 @@ linux.KillTimer.set_deadline = set_deadline
     asyncio.run(run_test())
 
 
-def test_init_that_is_stopped_after_its_check_starts_nothing_late():
-    prologue = """
+PAUSED_CHECK_PROLOGUE = """
 import pathlib, sys, time
 from nodelease.agent.containment import spawner
 def prepare_spawn(self, spawn, original=spawner.Spawner._prepare_spawn):
@@ -111,8 +110,10 @@ def prepare_spawn(self, spawn, original=spawner.Spawner._prepare_spawn):
 spawner.Spawner._prepare_spawn = prepare_spawn
 """
 
+
+def test_init_that_is_stopped_after_its_check_starts_nothing_late():
     async def run_test():
-        async with open_patched_site(prologue) as site:
+        async with open_patched_site(PAUSED_CHECK_PROLOGUE) as site:
             [init_pid] = list_inits(site)
             grant_command(site, "touch started", start_within_s=4)
             await site.wait_for_files("checked")
@@ -132,6 +133,22 @@ async def receive_rank_end(site):
         return next((each for each in reports if each.end_reason or each.exit_code is not None), None)
 
     return await wait_until(find_report)
+
+
+def test_late_start_after_a_stall_of_the_agent_and_the_init_is_reported_as_a_start():
+    async def run_test():
+        async with open_patched_site(PAUSED_CHECK_PROLOGUE) as site:
+            grant_command(site, "touch started; exit 3", start_within_s=4)
+            await site.wait_for_files("checked")
+            site.process.send_signal(signal.SIGSTOP)
+            await asyncio.sleep(4)  # The deadline passes.
+            (site.work_directory / "checked").unlink()
+            await site.wait_for_files("started")
+            site.process.send_signal(signal.SIGCONT)
+            return await receive_rank_end(site)
+
+    report = asyncio.run(run_test())
+    assert (report.end_reason, report.exit_code) == (None, 3)
 
 
 def test_init_that_is_stopped_before_it_reports_a_start_and_an_exit_proves_no_missed_start():

@@ -5,6 +5,8 @@ import time
 import pytest
 
 from nodelease import Client
+from nodelease.client.runs import has_ended
+from nodelease.verify.waiting import wait_until
 
 # The leader sends no Grant to a node while a file has that node's name.
 GRANT_PATCH = """import sys
@@ -43,9 +45,19 @@ def test_request_that_starts_nowhere_is_not_granted(request_with_blocked_grants)
     assert (retry.status, "its nodes were committed" in retry.reason) == ("unavailable", True)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="K-12: one confirmed start suffices for `granted`"
-)
+@pytest.mark.slow
+def test_rank_that_gets_its_grant_after_the_deadline_fails_the_run(request_with_blocked_grants, tmp_path):
+    answer = request_with_blocked_grants(1)
+    assert "starting" in [rank.state for rank in answer.ranks]
+    wait_until(lambda: time.time() > answer.deadline_time + 1, 60, "the deadline")
+    for path in (tmp_path / "blocked").iterdir():
+        path.unlink()
+    wait_until(lambda: has_ended(request_with_blocked_grants(0)), 60, "the request's end")
+    request = request_with_blocked_grants(0)
+    assert (request.state, sorted(r.state for r in request.ranks)) == ("failed", ["exited", "not_started"])
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="one confirmed start suffices for `granted`")
 def test_granted_request_has_started_on_every_node(request_with_blocked_grants):
     answer = request_with_blocked_grants(1)
     states = [rank.state for rank in answer.ranks]

@@ -1,13 +1,23 @@
-"""The known issues agree with the reproductions that are expected to fail."""
+"""The known issues link exactly the tests that are expected to fail."""
 
+import ast
 import re
 
 from tests.documentation import ROOT
 from tests.reproductions.catalog import list_open_bugs, list_scripts
 
+REPRODUCTION_RUNNER = "tests/reproductions/test_reproductions.py"  # It marks the scripts of open_bugs.txt.
 
-def test_known_issues_list_exactly_the_open_reproductions():
-    text = (ROOT / "docs/known-issues.md").read_text()
-    listed_names = re.findall(r"\(\.\./tests/reproductions/(\w+/\w+)\.py\)", text)
-    assert sorted(listed_names) == sorted(list_open_bugs())
-    assert set(listed_names) <= set(list_scripts())
+
+def has_xfail(path):
+    text = path.read_text()
+    nodes = ast.walk(ast.parse(text)) if "xfail" in text else ()
+    return any(isinstance(node, ast.Attribute) and node.attr == "xfail" for node in nodes)
+
+
+def test_known_issues_link_exactly_the_files_with_an_expected_failure():
+    linked_paths = set(re.findall(r"\[Test\]\(\.\./(\S+\.py)\)", (ROOT / "docs/known-issues.md").read_text()))
+    marked_paths = {str(path.relative_to(ROOT)) for path in ROOT.glob("tests/**/*.py") if has_xfail(path)}
+    script_paths = {f"tests/reproductions/{name}.py" for name in list_open_bugs()}
+    assert linked_paths == (marked_paths - {REPRODUCTION_RUNNER}) | script_paths
+    assert set(list_open_bugs()) <= set(list_scripts())

@@ -3,23 +3,23 @@ from functools import partial
 import pytest
 
 from nodelease.protocol.allocation import Allocation
+from tests.pilot.calls import describe_task
 from tests.pilot.harness import Harness, create_task
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nobody knows which admitted tasks a lost node has started"
-)
-def test_loss_of_a_pilot_and_a_node_counts_only_attempts_that_started():
+def test_attempt_count_is_an_upper_bound_after_the_loss_of_a_pilot_and_a_node():
     harness = Harness(node_count=1, slots=1)
-    harness.submit(create_task(100, 10))
+    harness.submit(create_task(10, 10))
     harness.grant()
     harness.run_for(2)
     harness.restart_node("n0")
     harness.start_incarnation()
     harness.run_for(20)
-    tasks = harness.queue.tasks.values()
-    counted_ids = {task.id for task in tasks if task.history or task.unlocated_attempt_count}
-    assert counted_ids == set(harness.list_started_ids())
+    harness.grant()
+    harness.run_until_finished()
+    tasks = [describe_task(harness.queue, task_id) for task_id in range(1, 11)]
+    assert {task.attempt_count - harness.list_started_ids().count(task.id) for task in tasks} == {0, 1}
+    assert {task.state for task in tasks} == {"succeeded"}  # No task has a retry.
 
 
 def test_lost_work_after_a_crash_of_the_site_excludes_the_downtime(monkeypatch):

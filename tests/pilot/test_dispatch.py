@@ -264,12 +264,29 @@ def test_node_leases_are_renewed_until_the_outage_limit():
     assert list_outcomes(harness, 1) == ["lost"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node lease ends after outage_limit_s")
-def test_task_outlives_a_longer_outage_of_the_schedulers():
-    harness = start_harness(create_task(100))
+def test_task_that_a_longer_outage_has_killed_runs_again_and_gets_one_result():
+    harness = start_harness(create_task(100), node_count=1)
     harness.is_scheduler_available = False
     harness.run_for(TIMEOUTS.outage_limit_s + TIMEOUTS.node_lease_s + 1)
-    assert list_outcomes(harness, 1) == ["running"]
+    assert not harness.nodes["n0"].processes
+    harness.is_scheduler_available = True
+    harness.revoke("n0")
+    harness.run_for(2)
+    harness.grant()
+    harness.run_until_finished()
+    assert (list_outcomes(harness, 1), harness.queue.get_state(1)) == (["lost", "exited"], "succeeded")
+
+
+def test_cancelled_task_is_running_until_its_node_has_ended_it():
+    harness = start_harness(create_task(100), node_count=1)
+    harness.pilot.unreachable_nodes = {"n0"}
+    harness.break_links("n0")
+    harness.cancel((1, 1))
+    harness.run_for(2)
+    assert harness.nodes["n0"].processes and describe_task(harness.queue, 1).state == "running"
+    harness.pilot.unreachable_nodes = set()
+    harness.run_until(lambda: describe_task(harness.queue, 1).state == "cancelled")
+    assert not harness.nodes["n0"].processes
 
 
 def test_reclaimed_node_is_released_when_it_has_drained():

@@ -196,12 +196,10 @@ def test_task_outlasts_a_lost_mount_of_a_working_directory_that_has_existed(is_r
     assert [harness.queue.get_state(task_id) == "failed" for task_id in (2, 3)] == [False, True]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Only a second attempt could tell the node's fault from the task's.",
-)
-def test_broken_node_fails_no_task_without_retries():
+def test_without_retries_only_the_tasks_that_reveal_a_broken_node_fail():
     harness = start_harness(create_task(10, 200), broken_nodes=["n0"], node_count=8)
     harness.run_until_finished()
-    assert harness.queue.counts["failed"] == 0
+    failed_ids = {task.id for task in harness.queue.tasks.values() if task.phase == "failed"}
+    assert failed_ids == {attempt_id.task_id for _, node, attempt_id in harness.starts if node == "n0"}
+    assert 0 < len(failed_ids) <= 20 and len(harness.starts) == 200
+    assert get_faulty_nodes(harness) == {"n0"}

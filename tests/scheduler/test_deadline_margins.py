@@ -45,18 +45,14 @@ def test_request_waits_for_a_walltime_that_ends_shortly_before_its_cutoff():
     assert cluster.get_run(run_id).status == "granted"
 
 
-@pytest.mark.parametrize(
-    "end_s",
-    [
-        116,
-        pytest.param(118, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="URG-9")),
-    ],
-)
-def test_request_gets_nodes_whose_work_ends_early(end_s):
+@pytest.mark.parametrize(("end_s", "expected_answer"), [(116, ("granted", 2)), (118, ("refused", 0))])
+def test_request_gets_nodes_whose_work_ends_3_s_before_its_deadline(end_s, expected_answer):
     cluster = Cluster(2)
     holder_id = cluster.request_urgent(2, walltime_s=600)
     run_id = cluster.request_urgent(2, deadline_s=120)
     cluster.advance_time(end_s)
     cluster.finish_run(holder_id)
     cluster.advance_time(120 - end_s)
-    assert cluster.get_run(run_id).status == "granted"
+    run = cluster.get_run(run_id)
+    assert (run.status, run.secured_node_count) == expected_answer
+    assert len(cluster.list_nodes_of(f"urgent:{run_id}")) == run.secured_node_count

@@ -1,4 +1,4 @@
-"""Promises that exclusive ownership overrides when nodes fail. Each test also runs without its fault."""
+"""A request's answer stays true when nodes fail. Each test also runs without its fault."""
 
 import pytest
 
@@ -6,14 +6,15 @@ from tests.scheduler.harness import Cluster
 from tests.scheduler.test_reservations import create_reservation
 from tests.scheduler.test_victim_limit import count_revoked_nodes, get_epochs
 
-
-def parametrize_fault(promise):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=promise)
-    return pytest.mark.parametrize("has_fault", [False, pytest.param(True, marks=mark)])
+pytestmark = pytest.mark.parametrize("has_fault", [False, True])
 
 
-@parametrize_fault("URG-10")
-def test_request_kills_tasks_only_if_it_is_granted(has_fault):
+def get_answer(cluster, run_id):
+    run = cluster.get_run(run_id)
+    return run.status, run.secured_node_count
+
+
+def test_refusal_after_kills_counts_the_emptied_nodes_and_returns_them(has_fault):
     cluster = Cluster(4)
     cluster.start_pilot("a", 4)
     cluster.advance_time(2)
@@ -21,35 +22,41 @@ def test_request_kills_tasks_only_if_it_is_granted(has_fault):
     cluster.agents["n00"].has_unkillable_process = has_fault
     run_id = cluster.request_urgent(4)
     cluster.advance_time(60)
-    assert cluster.get_run(run_id).status == "granted" or count_revoked_nodes(cluster, epochs) == 0
+    assert count_revoked_nodes(cluster, epochs) == 4
+    assert get_answer(cluster, run_id) == (("refused", 3) if has_fault else ("granted", 4))
+    assert cluster.list_nodes_of("pilot:a") == (["n01", "n02", "n03"] if has_fault else [])
 
 
-@parametrize_fault("TASK-14")
-def test_hung_process_does_not_delay_the_handoff_of_its_node(has_fault):
+def test_node_with_an_unkillable_process_gets_no_other_owner(has_fault):
     cluster = Cluster(1)
     cluster.start_pilot("a", 1)
-    cluster.agents["n00"].has_unkillable_process = has_fault
-    run_id = cluster.request_urgent(1)
-    cluster.advance_time(5)
-    assert cluster.get_run(run_id).status == "granted"
+    agent = cluster.agents["n00"]
+    agent.has_unkillable_process = has_fault
+    run_id = cluster.request_urgent(1, deadline_s=30)
+    cluster.advance_time(30)
+    assert get_answer(cluster, run_id) == (("refused", 0) if has_fault else ("granted", 1))
+    assert bool(agent.grant and agent.grant.rank_command) != has_fault
 
 
-@parametrize_fault("URG-19")
-def test_reservation_outlasts_more_failures_than_the_headroom(has_fault):
+def test_reserved_request_is_refused_after_more_failures_than_the_headroom(has_fault):
     cluster = Cluster(6, urgent_headroom_nodes=1)
     create_reservation(cluster, 2)
-    job_nodes = cluster.get_run(cluster.submit_job(3, 1000, is_admin=False)).nodes
-    for name in sorted(set(cluster.agents) - set(job_nodes))[:2]:
+    job_id = cluster.submit_job(3, 1000, is_admin=False)
+    for name in sorted(set(cluster.agents) - set(cluster.get_run(job_id).nodes))[:2]:
         cluster.agents[name].is_muted = has_fault
     cluster.advance_time(3)
     run_id = cluster.request_urgent(2, user="beamline")
     cluster.advance_time(60)
-    assert cluster.get_run(run_id).status == "granted"
+    assert get_answer(cluster, run_id) == (("refused", 1) if has_fault else ("granted", 2))
+    assert cluster.get_run(job_id).state == "running"
 
 
-@parametrize_fault("URG-9")
-def test_request_that_can_never_fit_is_refused_at_once(has_fault):
+def test_immediate_refusal_waits_for_a_silent_node_and_does_not_count_it(has_fault):
     cluster = Cluster(4)
     cluster.agents["n00"].is_muted = has_fault
     cluster.advance_time(3)
-    assert cluster.get_run(cluster.request_urgent(5)).status == "refused"
+    run_id = cluster.request_urgent(5)
+    assert cluster.get_run(run_id).status == ("pending" if has_fault else "refused")
+    cluster.advance_time(cluster.scheduler.ledger.timeouts.substitution_timeout_s + 0.1)
+    assert get_answer(cluster, run_id) == ("refused", 3 if has_fault else 4)
+    assert ("1 do not answer" in cluster.get_run(run_id).reason) == has_fault

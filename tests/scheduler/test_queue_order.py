@@ -39,10 +39,7 @@ def test_node_is_offered_to_the_pilot_that_lost_it_after_an_offer_has_expired():
     assert name in cluster.list_nodes_of("pilot:a")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a feasible urgent request precedes every queued job"
-)
-def test_job_starts_during_a_stream_of_overlapping_requests():
+def test_job_stays_queued_until_a_stream_of_overlapping_requests_ends():
     cluster = Cluster(4)
     request_id = cluster.request_urgent(1)
     job_id = cluster.submit_job(4, 10)
@@ -50,4 +47,7 @@ def test_job_starts_during_a_stream_of_overlapping_requests():
         cluster.advance_time(50)
         previous_id, request_id = request_id, cluster.request_urgent(1)
         cluster.finish_run(previous_id)
-    assert cluster.get_run(job_id).state != "queued"
+        assert (cluster.get_run(request_id).status, cluster.get_run(job_id).state) == ("granted", "queued")
+    cluster.finish_run(request_id)
+    cluster.advance_time(2)
+    assert cluster.get_run(job_id).state == "running"

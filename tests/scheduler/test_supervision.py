@@ -370,16 +370,17 @@ def test_restart_replaces_a_lost_node(cluster, kind, has_failover):
     assert cluster.get_run(run_id).state == "succeeded"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a node that is cut off cannot tell that from an outage of the schedulers",
-)
-def test_lost_rank_does_not_run_beside_its_replacement(cluster):
+def test_lost_rank_keeps_its_node_beside_its_replacement_until_it_is_reachable(cluster):
     run_id, [name] = cluster.start_run("job", 1, restarts=1)
     cluster.agents[name].is_muted = True
     cluster.run_for(TIMEOUTS.node_timeout_s + 2)
-    assert len(cluster.list_nodes_of(f"job:{run_id}")) == 1
+    [replacement] = cluster.get_run(run_id).nodes
+    assert cluster.list_nodes_of(f"job:{run_id}") == sorted([name, replacement]) and name != replacement
+    assert [cluster.agents[each].grant.rank_command.restart_count for each in (name, replacement)] == [0, 1]
+    cluster.agents[name].is_muted = False
+    cluster.connect_agent(name)
+    cluster.run_for(1)
+    assert cluster.list_nodes_of(f"job:{run_id}") == [replacement]
 
 
 def test_exit_code_causes_no_restart(cluster):

@@ -1,0 +1,66 @@
+# Which known issues are limits
+
+Release 0.5.0 listed 102 known issues, and an analysis of their causes called 24 of them inherent. A list that mixes limits with
+bugs hides the bugs, but calling a bug a limit weakens a promise. So each was checked against the code, with two questions.
+Does every fix break a promise of a higher rank, or need knowledge that no process can have? And is the user's answer true meanwhile?
+A limit moved beside its guarantee, and its expected failure became a passing test of the limit and of that answer.
+
+Of the 24, 17 are limits, 3 were fixed, and 4 remain known issues.
+
+## Limits
+
+| Limit | Why no change removes it | The true answer, and its test |
+| --- | --- | --- |
+| A rank on a node that is cut off runs beside its replacement | The node cannot tell a partition from an outage of the schedulers, which must kill no run. Waiting for proof would end restarts, because a dead node gives none | The node keeps its owner until it is proven empty, and the two ranks have different restart counts. `scheduler/test_supervision.py` |
+| An outage longer than `outage_limit_s` kills tasks | A pilot cannot tell an outage from a partition, after which the leader gives its tasks to another process. Two attempts must never overlap, so one side needs a timeout | The attempt is `lost`, and the task gets one result. `pilot/test_dispatch.py` |
+| A refusal beside a silent node is not immediate | Its count [would include that node](bugs/immediate-refusal-counts-silent-node.md) | It omits the node, and says so. `scheduler/test_design_limits.py` |
+| A task starts after `task cancel` has returned | The cancellation can be the late message. Waiting for the node would make the call hang on a silent one | The task is `running` until it is dead. `pilot/test_dispatch.py`, `agent/test_starts.py` |
+| A late reclaim shortens the notice | A notice that counts from the arrival would move the handoff past the deadline or the planned start | The handoff is on time, and the task is queued again. `agent/test_kill_times.py` |
+| A waiting request is refused before its deadline | The refusal must be committed and delivered by the deadline. The 3 s are a choice, but no margin is 0 | `refused` is final, and the request gets no node later. `scheduler/test_deadline_margins.py` |
+| A power loss repeats a finished attempt | An exit and a write are not atomic, and [a sync would keep a success without its files](bugs/power-loss-repeats-finished-attempt.md) | A torn outcome fails its checksum, so it is repeated and never misread. `agent/test_spool.py` |
+| `attempt_count` can be too high | The pilot and the node were the only witnesses. A commit before each launch would narrow the doubt to launches in transit, and delay every start | It is never too low, exceeds by one, and uses no retry. `pilot/test_attempt_count.py` |
+| Open requests are refused after an outage of all daemons | Only a wall clock then knows the downtime, and a wrong one would start a command late | The refusal names that cause. `cluster/test_wall_clock.py` |
+| A command starts late if agent and init stall after the last check | No system call starts a process only before a deadline | The rank is reported as started. `agent/test_rank_exits.py` |
+| A refused request has killed tasks | A node shows that it cannot be emptied only when it is emptied. Doing that one node at a time only lowers the loss, and misses deadlines | It counts the emptied nodes, which return to their pilot. `scheduler/test_design_limits.py` |
+| A reservation is not kept after more failures than the headroom | The only other nodes belong to jobs and loans, which nothing may shorten | The refusal has the count, and the job runs on. The same file |
+| A process that survives SIGKILL delays the handoff | The node would have processes of two owners | Another node is taken, or the request is refused. The same file |
+| Overlapping requests keep a job waiting | The job could start only if a feasible request were refused | It stays `queued`, and starts when they end. `scheduler/test_queue_order.py` |
+| Without `retries`, the tasks that reveal a broken node fail | One exit code does not tell the node's fault from the task's, and the user has asked for no second attempt | Exactly the tasks that failed are `failed`, and the node is excluded. `pilot/test_node_faults.py` |
+| A repeated Parsl app appends to its `stdout` again | Parsl's own retry does the same | Mode `"w"` has only the last attempt. `peers/test_parsl.py` |
+| An import sets its variables again in a worker | So does a spawned process pool | The manual says so. `functions/test_caller_variables.py` |
+
+## Fixed
+
+- **An abandoned `ZipFile`** corrupted a later archive. That ended with [the rule for a call's files](call-files.md).
+- **An urgent script that had exited with 0 was `failed`** after an outage of `slurmctld`. The analysis said that Slurm decides. But the bridge can
+  [prove the order](bugs/slurm-finished-script-times-out-after-outage.md) of the exit and the timeout.
+- **Lost work included the downtime** if the leader changed twice before the pilot reported again. The analysis said that the only witness had died,
+  but the first leader knew when the outage began, and did not store it. Storing the time of every report would cost a write a second for each pilot,
+  and storing it at every election would enlarge each failover's first commit. So the time is stored when a process is replaced, which writes the record anyway, and for
+  pilots that have been silent for three renewal intervals at an election. The first report removes it. `scheduler/test_pilot_lifetime.py` had an error of 5 s and of 20 s
+  without that. The figure remains an estimate, because the work after the last report has no witness.
+
+## Not shown to be inherent
+
+| Issue | What could remove or narrow it |
+| --- | --- |
+| Tasks die if all schedulers and their pilot are down together | An agent could keep its lease while it reaches no replica, at the price of a later requeue from every silent node. Nobody has measured that trade |
+| A request is `granted` while ranks are `starting` | All or none by a deadline is impossible, since the last message can be lost. But the answer could wait for each rank that is not lost. Meanwhile it lists each rank, and such a run fails, as `cluster/test_urgent_answer.py` shows |
+| A restarted store member waits for a lost one | It cannot tell that its disk is not an old one, and only the lost member may have the latest writes. But a survivor that has run throughout may be able to vouch for them |
+| Slurm rounds a script's walltime to minutes | The wrapper could end the script itself |
+
+## The other entries
+
+Each was checked for a loss of data or a false answer.
+
+- **`pkill -s 0` in a task** signals the same user's other tasks, whose results then show that signal, as after `kill -- -1`. A fix needs
+  [a process for each start](bugs/tasks-share-a-session.md).
+- **A dependent's `ESTALE`** is an error of its own read, and the published result is intact. A script that ignores failed reads misses that input, as after any I/O error. A complete fix
+  needs every parent's node at each launch, also after a failover, and a network file system to test it on. It was [not built](bugs/dependent-gets-estale.md).
+- **A last attempt that waits** is `queued`, and `task show` names the cause.
+- **A refusal that "counts too few nodes" on a starved host** counts those that proved to be empty in time, or 0 if the leader ran only after the last
+  start. No other node could have been had by the deadline, so the count is true, and the manual now defines it.
+- **A start just after `unavailable`** is within the deadline, and `unavailable` means that the outcome is unknown. The manual says that such a call may still take effect.
+- **The output of attempts that 0.4.0 recorded as lost** is kept too long, and nothing is lost.
+- Dropped as single failures of a test: an answer of `AsyncClient` that was 0.1 s late, and a failure of the Snakemake test. The slow rejoin before
+  Linux 6.15 is in the store's page.
