@@ -199,7 +199,7 @@ def test_script_is_refused_if_its_user_cannot_run_the_python_of_the_bridge(
 
 
 @pytest.mark.parametrize(
-    "line", ["#SBATCH --begin=now+60", "#SBATCH -b 12:00", "#PBS -a 1200", "#PBS -J 1-3"]
+    "line", ["#SBATCH --begin=now+60", "#SBATCH -b 12:00", "#PBS -a 1200", "#PBS -J 1-3", "#PBS -t 1-3"]
 )
 def test_script_with_a_start_time_or_a_pbs_array_is_rejected(line):
     with pytest.raises(InvalidInputError, match=line.split()[0]):
