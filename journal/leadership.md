@@ -21,7 +21,7 @@ The common cause: a leader judged itself by its own view, which cannot tell its 
 
 ## Decision
 
-All replicas measure the same four things, and one ranking compares them. [protocol.md](../docs/protocol.md) has the
+All replicas measure the same four things, and one ranking compares them. [protocol.md](../docs/protocol.md#leadership) has the
 rules. The rejected options were not built.
 
 | Question | Rejected | Chosen |
