@@ -1,4 +1,4 @@
-"""Which tests `make test-slow` runs instead of `make test`. `.ci/run` runs both."""
+"""Tests that are slow, like those with the mark. Many are single cases of a parametrized test."""
 
 # Prefixes of node ids. `make test` keeps a test of each feature, and of each of the three failures
 # at scale: the reclaim storm, the paused pilot, and the race of an offer with a reclaim.

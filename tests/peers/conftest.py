@@ -1,4 +1,4 @@
-"""Tests of the adapters against the real peers. `make test-peers` runs them."""
+"""Tests of the adapters against the real peers."""
 
 import contextlib
 import threading

@@ -76,6 +76,7 @@ FAILING_SEEDS = {
     "idle_node_replaces_an_exiting_one": 9000582,
     "head_is_delayed_when_its_nodes_are_due": 9004578,
     "node_of_a_lost_command_counts_as_feasible": 540,
+    "refusal_while_two_nodes_empty": 816,
 }
 
 

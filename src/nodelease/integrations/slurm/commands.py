@@ -1,4 +1,4 @@
-"""The `BatchSystem` of Slurm. `make test-slurm` checks its commands and formats against a real one."""
+"""The `BatchSystem` of Slurm. tests/slurm checks its commands and formats against a real one."""
 
 import itertools
 import logging
