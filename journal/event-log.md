@@ -49,6 +49,10 @@ The fence sets the flag in a record that it writes anyway. One `emptied` event w
 the first grant, or follows after 1 s. A notice without a proof ends at its kill time. The fence's event has the notice's
 length, which bounds the read-ahead of a replay.
 
+The first version replayed only recorded events, so `usage` and `node history` omitted a notice while it ran and for 1 s after it:
+2 node-seconds for a task of 21 s. Recording at the proof would have repaired only that last second. A query now appends
+provisional events for the ledger's open notices, and an ownership has no end while its notice runs.
+
 ## The work of workers
 
 A killed Dask or Parsl worker counted as a loss of 0. Its whole run time would be as wrong: a worker of ten hours may lose one task

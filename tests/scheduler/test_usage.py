@@ -85,6 +85,43 @@ def test_notice_without_a_proof_ends_at_its_kill_time(monkeypatch):
     assert usage.node_s == pytest.approx(15, abs=0.01)
 
 
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize(
+    ("proof_s", "query_s", "expected_s"),
+    [(None, 12, 12), (12, 12.5, 12), (12, 14, 12), (None, 20.5, 20), (None, 22, 20)],
+    ids=["running", "after_proof", "recorded_proof", "after_kill_time", "recorded_kill_time"],
+)
+def test_notice_counts_before_and_after_its_end_is_recorded(
+    monkeypatch, has_failover, proof_s, query_s, expected_s
+):
+    cluster = LoggedCluster(monkeypatch, None)
+    cluster.advance_time(1)
+    pilot = cluster.start_pilot("tomo", 1, notice_s=20)
+    [name], stop_time_s = pilot.nodes, cluster.scheduler.ledger.now_s
+    cluster.agents[name].has_unkillable_process = True
+    stop_pilot(cluster.scheduler.ledger, pilot, "test")
+    cluster.advance_time(1)
+    if has_failover:
+        cluster.start_term()
+    if proof_s is not None:
+        cluster.advance_time(stop_time_s + proof_s - cluster.now_s)
+        cluster.agents[name].has_unkillable_process = False
+        cluster.send_report(name)
+    cluster.advance_time(stop_time_s + query_s - cluster.now_s)
+    is_running = query_s == expected_s
+    for since_s, until_s in ((0, None), (5, None), (5, 10)):
+        until = until_s and stop_time_s + until_s
+        users = asyncio.run(cluster.log.get_usage(stop_time_s + since_s, until, None)).users
+        assert [u.node_s for u in users] == [pytest.approx((until_s or expected_s) - since_s, abs=0.01)]
+    owner = "pilot:tomo" if is_running else None
+    end_time = None if is_running else pytest.approx(stop_time_s + expected_s, abs=0.01)
+    for at, expected_owner in ((None, owner), (stop_time_s + 10, "pilot:tomo"), (stop_time_s - 0.5, None)):
+        history = asyncio.run(cluster.log.get_node_history(name, at))
+        assert (history.owner, [o.end_time for o in history.ownerships]) == (expected_owner, [end_time])
+    events = asyncio.run(cluster.log.list_events(0, 1000, None))
+    assert len(events) == len(cluster.scheduler.ledger.events)
+
+
 def test_loss_is_unknown_only_in_an_interval_with_a_killed_worker(monkeypatch):
     cluster = LoggedCluster(monkeypatch, None)
     cluster.start_pilot("tomo", 1)

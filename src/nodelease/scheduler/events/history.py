@@ -20,6 +20,8 @@ from nodelease.scheduler.records import OWNERSHIP_END_KINDS
 UsageKey = tuple[str, OwnerKind, str]  # User, kind, and the name of a pilot or "".
 UNKNOWN_USER = "unknown"  # Of an event that release 0.1.0 recorded.
 GRANT_KINDS = ("granted", "regrow_confirmed", "grow_confirmed", "loan_confirmed")
+RUNNING_NOTICE_KIND = "notice_running"  # Never recorded: a query appends it to the events that it replays.
+NOTICE_KINDS = ("emptied", RUNNING_NOTICE_KIND)
 _AMOUNT_FIELDS = ("node_s", *Work.__struct_fields__)
 _SLICE_NODE_COUNT = 1000
 _MIN_WALL_STEP_S = 1.0  # A smaller change of the offset may be the time that a failover has lost.
@@ -150,7 +152,7 @@ class History:
             self.apply_expiries(event, self.time)
             self.notice_end_time = max(self.notice_end_time, self.time + event.notice_s)
             self._end_ownerships(event.nodes, None if event.kind == "revoked" else reason)
-        elif event.kind == "emptied":
+        elif event.kind in NOTICE_KINDS:
             self.extend_ownerships(event, event.nodes, self.time)
         elif event.kind == "reclaimed":
             self._record_reclaim(event.nodes, reason)

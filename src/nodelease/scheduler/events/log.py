@@ -17,10 +17,19 @@ from nodelease.protocol.errors import NodeleaseError, NotFoundError, Unavailable
 from nodelease.protocol.history import NodeHistory, Ownership, UsageReport
 from nodelease.protocol.resources import Event
 from nodelease.scheduler.events.archive import EventArchive, KeyValueStore, Segment, SegmentName
-from nodelease.scheduler.events.history import GRANT_KINDS, History, UsageKey, UsageTotals, build_usage_report
+from nodelease.scheduler.events.history import (
+    GRANT_KINDS,
+    NOTICE_KINDS,
+    RUNNING_NOTICE_KIND,
+    History,
+    UsageKey,
+    UsageTotals,
+    build_usage_report,
+)
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.ownership.notices import get_notice_end_times
 from nodelease.scheduler.pacing import iterate_paced
-from nodelease.scheduler.records import CHECKPOINT_KEY, CheckpointRecord, Record
+from nodelease.scheduler.records import CHECKPOINT_KEY, CheckpointRecord, EventRecord, Record
 from nodelease.scheduler.views import LedgerView
 
 SEAL_INTERVAL_S = 1.0
@@ -160,11 +169,23 @@ class EventLog:
     def _create_view(self) -> LedgerView:
         return LedgerView(self._ledger, time.time() - self._read_time_s())
 
+    def _build_notice_records(self) -> list[EventRecord]:
+        """Return provisional events for the notices that are running, or whose end is not recorded yet."""
+        sequence, now_s = self._ledger.counters.sequence + 1, self._read_time_s()
+        ended = EventRecord(sequence, now_s, "emptied")
+        running = EventRecord(sequence + 1, now_s, RUNNING_NOTICE_KIND)
+        for node, end_time_s in get_notice_end_times(self._ledger).items():
+            record = ended if end_time_s <= now_s else running
+            record.nodes.append(node.name)
+            record.overdue_s[node.name] = round(max(0.0, now_s - end_time_s), 3)
+        return [record for record in (ended, running) if record.nodes]
+
     async def _open_log(
         self,
         is_needed: Callable[[int, float], bool] | None,
         *,
         skips_gaps: bool = False,
+        with_open_notices: bool = False,
         view: LedgerView | None = None,
     ) -> tuple[History, AsyncIterator[Event]]:
         """Return the history before the first needed segment, and the events from there on.
@@ -174,6 +195,8 @@ class EventLog:
         if not self._checkpoint:
             raise UnavailableError("the event log is not loaded yet")
         archive, view, records = self._archive, view or self._create_view(), list(self._ledger.events)
+        if with_open_notices:
+            records += self._build_notice_records()
         clock_id = self._ledger.clock_id
         history = await asyncio.to_thread(History.decode, self._checkpoint, view.unix_offset_s, clock_id)
         sealed_sequence, get_correction, names = history.sequence, history.get_correction, []
@@ -215,8 +238,10 @@ class EventLog:
         self, unix_time: float | None, view: LedgerView | None = None
     ) -> tuple[History, AsyncIterator[Event]]:
         if unix_time is None:
-            return await self._open_log(None, view=view)
-        history, events = await self._open_log(lambda _, end_time: end_time > unix_time, view=view)
+            return await self._open_log(None, with_open_notices=True, view=view)
+        history, events = await self._open_log(
+            lambda _, end_time: end_time > unix_time, with_open_notices=True, view=view
+        )
         if unix_time < history.time:
             raise NotFoundError(
                 f"the event log does not cover {_format_time(unix_time)}; "
@@ -234,7 +259,7 @@ class EventLog:
                 continue
             if event.kind in GRANT_KINDS:
                 regranted_names.update(event.nodes)
-            elif event.kind == "emptied":
+            elif event.kind in NOTICE_KINDS:
                 history.extend_ownerships(event, set(event.nodes) - regranted_names, unix_time)
             if event.time <= (stop_time := min(stop_time, event.time + EXPIRY_LOOKAHEAD_S)):
                 history.apply_expiries(event, unix_time)
@@ -292,7 +317,7 @@ class EventLog:
         is_searched = at is None and with_archive and self.has_archive and await self.knows_node(node)
         if is_searched and (newest := await self.list_newest_events(HISTORY_EVENT_COUNT, node)):
             is_needed = partial(_is_after, newest[0].sequence - 1)
-            history, events = await self._open_log(is_needed, skips_gaps=True)
+            history, events = await self._open_log(is_needed, skips_gaps=True, with_open_notices=True)
         else:
             history, events = await self._open_log_at(at)
         unix_time = time.time() if at is None else at
@@ -312,8 +337,13 @@ class EventLog:
                 continue
             if ownerships and (ownerships[-1].owner, ownerships[-1].epoch) == (latest.owner, latest.epoch):
                 ownerships.pop()
-            ownerships.append(latest)
-            if at is not None and latest.start_time > at and latest.end_time is not None:
+            ownerships.append(replace(latest, end_time=None) if event.kind == RUNNING_NOTICE_KIND else latest)
+            if (
+                at is not None
+                and latest.start_time > at
+                and latest.end_time is not None
+                and not event.notice_s
+            ):
                 break
         if not ownerships and node not in self._ledger.nodes:
             raise NotFoundError("$node is not in the cluster", node=node)

@@ -31,9 +31,14 @@ def apply_notice_proof(ledger: Ledger, node: Node) -> None:
         _schedule_record(ledger, ledger.now_s)
 
 
+def get_notice_end_times(ledger: Ledger) -> dict[Node, float]:
+    """Return the end of each notice that no event has yet. That of a running notice is its kill time."""
+    return {node: _get_end_time(ledger, node) for node in ledger.notice_proof_times_s}
+
+
 def record_notice_ends(ledger: Ledger) -> None:
     """Record one event for all notices that have ended, by a proof or at their kill time."""
-    end_times_s = {node: _get_end_time(ledger, node) for node in ledger.notice_proof_times_s}
+    end_times_s = get_notice_end_times(ledger)
     overdue_s = {}
     for node in [node for node, time_s in end_times_s.items() if time_s <= ledger.now_s]:
         end_time_s, node.has_open_notice = end_times_s.pop(node), False
