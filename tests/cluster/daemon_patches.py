@@ -88,7 +88,7 @@ def miss_daemons():
 
     Containment.send = send_without_closing
     Containment.take_keeper = lambda self: None  # The next spare would otherwise kill the daemons.
-    Supervisor._kill_orphans = lambda *_: set()
+    Supervisor._group_orphans = lambda _: {}
     ownership.CLOSE_TIMEOUT_S = 600.0  # The kernel timer would otherwise kill the daemons.
 
 
