@@ -52,6 +52,11 @@ def test_command_beyond_the_kernels_limits_is_refused(client, kind, arguments, e
         submit_command(client, kind, ["true", *arguments], environment=environment)
 
 
+def test_index_of_an_oversized_argument_excludes_the_wrapper_of_a_result_directory(client):
+    with pytest.raises(InvalidInputError, match=r"command\[2\] has byte_count=131072"):
+        submit_command(client, "task", ["true", "", "x" * (STRING_LENGTH + 1)], result_directory="results")
+
+
 @pytest.mark.parametrize("kind", ["urgent", "task"])
 def test_inherited_variables_count(client, kind, monkeypatch):
     monkeypatch.setenv("FRAMES", "x" * STRING_LENGTH)

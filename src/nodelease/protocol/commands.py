@@ -8,7 +8,7 @@ PAYLOAD_VARIABLE = "NODELEASE_PAYLOAD_DIRECTORY"  # Of an executor's calls. A no
 MAX_QUOTED_LENGTH = 200
 MAX_PATH_LENGTH = 4095  # In characters. `chdir` takes no more bytes.
 MAX_STRING_BYTES = 2**17 - 1  # Of an argument or NAME=VALUE: MAX_ARG_STRLEN with pages of 4 KiB, less a NUL.
-# Linux takes a quarter of the stack's limit, by default 2 MiB. The rest is for the node's own variables.
+# Linux takes a quarter of the stack's limit, by default 2 MiB. The rest is for our variables and wrapper.
 MAX_EXEC_BYTES = 2**21 - 192 * 2**10
 _STRING_OVERHEAD_BYTES = 9  # A NUL and a pointer.
 

@@ -31,6 +31,7 @@ from nodelease.protocol.inheritance import Inheritance, unpack_variables
 from nodelease.protocol.json_keys import require_unique_keys
 from nodelease.protocol.tasks import MAX_SUBMISSION_ENTRIES, MAX_WORKER_REQUEST_BYTES, Submission, TaskSpec
 from nodelease.protocol.validation import create_validation_error
+from nodelease.result_directories import get_submitted_command
 
 MAX_SUBMISSION_TASKS = 100_000_000
 MAX_SHAPE_COUNT = 4096  # Each launch compares the shapes of all unfinished tasks.
@@ -161,7 +162,8 @@ def _split_entries(
         spec = item if isinstance(item, TaskSpec) else _decode_value(f"tasks[{index}]", item, TaskSpec)
         _validate_spec(prefix := f"tasks[{index}].", spec, max_dependency_count)
         if not is_stored:
-            validate_exec_size(prefix, spec.command, spec.environment, shared_byte_count)
+            command = get_submitted_command(spec)  # An error names an index in it.
+            validate_exec_size(prefix, command, spec.environment, shared_byte_count)
         if (shape := compute_shape(spec)) not in validated.shapes:
             validated.shapes[shape] = index
             require_few_shapes(len(validated.shapes))
