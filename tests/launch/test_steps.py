@@ -23,6 +23,7 @@ from nodelease.verify.waiting import start_thread, wait_until
 from tests.launch.support import (
     MPICH,
     NODELEASE,
+    OPEN_MPI,
     TIMEOUT_S,
     list_expected_lines,
     read_logs,
@@ -86,6 +87,16 @@ def test_stock_mpirun_uses_all_nodes(client, mpi, program):
     )
     assert request.state == "succeeded", output
     assert select_world_lines(output) == list_expected_lines(3, 2)
+
+
+def test_remote_shell_that_outlives_mpirun_is_no_leftover_of_the_user(client):
+    # The sleep follows each daemon of mpirun, so its remote shell is always alive at the exit.
+    Path("agent").write_text('#!/bin/sh\nexec "$NODELEASE_RSH" "$@" "; sleep 600"\n')
+    Path("agent").chmod(0o755)
+    script = f"{OPEN_MPI.launcher} --mca plm_rsh_agent $PWD/agent true"
+    request, output = run_script(client, script, environment=OPEN_MPI.environment)
+    assert request.state == "succeeded", output
+    assert [rank.reason for rank in request.ranks if rank.reason] == []
 
 
 def test_ranks_of_mpirun_get_the_rank_count_of_the_run_on_every_node(client, mpi):

@@ -17,6 +17,7 @@ from nodelease.launch.descriptors import GONE_ERRORS, list_pipe_ends
 from nodelease.linux import PF_FORKNOEXEC, STAT_FLAGS, get_status_field, read_process_stat
 from nodelease.protocol.clock import read_clock_s
 
+REMOTE_SHELL_NAME = "nodelease-rsh"  # As /proc shows it.
 GROUP_TIMEOUT_S = 10.0
 READER_TIMEOUT_S = 2.0
 FAILED_RANK_READER_TIMEOUT_S = 0.5  # The other ranks must end within 2 s of the failure.
@@ -95,7 +96,7 @@ class LeftoverWait:
             else:
                 is_spared = _get_group_id(orphan.pid) == self._group_id or self._has_reader(orphan.proc_pid)
             if not is_spared:
-                self._record_name(orphan.proc_pid)
+                self._record_name(orphan)
                 with contextlib.suppress(OSError):
                     os.kill(orphan.pid, signal.SIGKILL)
         self._checked_orphans = orphans
@@ -104,7 +105,7 @@ class LeftoverWait:
     def end_wait(self, orphans: Iterable[Orphan]) -> None:
         for orphan in orphans:
             self.has_killed_reader |= self._has_reader(orphan.proc_pid)
-            self._record_name(orphan.proc_pid)
+            self._record_name(orphan)
         self.is_ended = True
 
     def handle_error(self, error: OSError, *, is_final: bool = False) -> None:
@@ -121,9 +122,11 @@ class LeftoverWait:
         interval_s = min(max((now_s - self._started_at_s) / 4, _MIN_CHECK_INTERVAL_S), _MAX_CHECK_INTERVAL_S)
         self.check_at_s = min(now_s + interval_s, self._reader_end_s or self._group_end_s)
 
-    def _record_name(self, proc_pid: int) -> None:
-        name, fields = _read_stat(proc_pid)
-        if not _is_exiting(fields):
+    def _record_name(self, orphan: Orphan) -> None:
+        """Open MPI starts each remote shell in a new process group, and does not wait for its exit."""
+        name, fields = _read_stat(orphan.proc_pid)
+        is_launcher_shell = name == REMOTE_SHELL_NAME and _get_group_id(orphan.pid) != self._group_id
+        if not _is_exiting(fields) and not is_launcher_shell:
             self._killed_names.add(name)
 
     def _has_reader(self, proc_pid: int) -> bool:

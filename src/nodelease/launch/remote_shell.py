@@ -8,8 +8,9 @@ import sys
 
 from nodelease.launch.environment import EXPORT_OPTION
 from nodelease.launch.foreground import FORWARDED_SIGNALS, get_shell_exit_code, run_in_foreground
+from nodelease.launch.leftovers import REMOTE_SHELL_NAME
 from nodelease.launch.step_client import LOST_NODE_EXIT_CODE, fetch_own_access, select_node_indices
-from nodelease.linux import read_process_stat
+from nodelease.linux import PR_SET_NAME, read_process_stat, set_process_option
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.inheritance import Inheritance, pack_variables
 from nodelease.protocol.message import Command
@@ -24,6 +25,7 @@ _NO_INPUT_PATTERN = re.compile("-[46AaCgKkqTtvXxYy]*n")  # ssh's -n, also after 
 
 
 def run_remote_shell(arguments: list[str]) -> int:
+    set_process_option(PR_SET_NAME, REMOTE_SHELL_NAME.encode())
     words = list(itertools.dropwhile(lambda argument: argument.startswith("-"), arguments))
     try:
         if len(words) < 2:
