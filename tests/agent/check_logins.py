@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import shlex
 import shutil
@@ -85,14 +86,10 @@ async def open_node(*extra_options):
         with site.config_path.open("a") as file:
             file.write('node.exempt_users = ["nl-exempt"]\n')
         unit_line = (ROOT / "deploy/nodelease-agent.service").read_text().partition("ExecStart=")[2]
-        site.arguments = [
-            "-m",
-            "nodelease",
-            *unit_line.partition("$")[0].split()[1:],
-            "--no-cgroups",
-            *extra_options,
-        ]
-        site.arguments += [f"--config={site.config_path}", f"--run-directory={site.directory}/run"]
+        arguments = unit_line.partition("$")[0].split()[1:]
+        arguments[arguments.index("--config") + 1] = site.config_path
+        arguments[arguments.index("--run-directory") + 1] = site.directory / "run"
+        site.arguments = ["-m", "nodelease", *arguments, "--no-cgroups", *extra_options]
         site.arguments += ["--name=node1", "--address=127.0.0.1:0"]
         await start_agent(site)
         yield site
@@ -193,16 +190,19 @@ def test_slow_login_ends_with_the_grant(module_type):
     async def run_test():
         async with open_node() as site:
             await site.grant_to_pilot(1, user="nl-owner")
-            session = asyncio.create_task(run_over_ssh("nl-owner", "true"))
-            await wait_until(lambda: os.path.exists("/run/permitted"))
-            await site.revoke(2)
+            with open("/run/login.lock", "w") as lock_file:
+                fcntl.flock(lock_file, fcntl.LOCK_EX)
+                session = asyncio.create_task(run_over_ssh("nl-owner", "true"))
+                await wait_until(lambda: os.path.exists("/run/permitted"))
+                await site.revoke(2)
             assert await session != 0
 
     shutil.copy("/etc/pam.d/sshd", "/run/sshd.pam")
     with open("/etc/pam.d/sshd", "a") as file:
         phase = "open_session" if module_type == "session" else module_type
-        file.write(f"{module_type} optional pam_exec.so type={phase} /bin/touch /run/permitted\n")
-        file.write(f"{module_type} optional pam_exec.so type={phase} /bin/sleep 2\n")
+        # The lock delays the login until the node is clean, and the sleep until after the second sweep.
+        for command in ("touch /run/permitted", "flock /run/login.lock /bin/sleep 2"):
+            file.write(f"{module_type} optional pam_exec.so type={phase} /bin/{command}\n")
     try:
         asyncio.run(run_test())
     finally:
