@@ -10,6 +10,7 @@ import pytest
 
 from nodelease.agent.containment.process_table import has_ended
 from nodelease.launch.leftovers import KILLED_READER_ERROR
+from nodelease.protocol.attempts import RenewLease
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import NodeReport
 from tests.agent.harness import list_children, open_patched_site, wait_until
@@ -59,6 +60,15 @@ Supervisor.end_main_process = end_late
 RESUME_LEAD_SCRIPT = """
 from nodelease.agent.containment import init_timer
 init_timer.RESUME_LEAD_S = {}
+"""
+# The period in which a stopped init is resumed starts with a renewal of the lease to more than 1200 s.
+RESUME_AFTER_RENEWAL_SCRIPT = """
+from nodelease.agent.containment import init_timer
+set_deadlines = init_timer.InitTimer.set_deadlines
+def set_lead_and_deadlines(self, kill_at_s, extension_end_s):
+    init_timer.RESUME_LEAD_S = 2400 if 1200 < kill_at_s - init_timer.read_clock_s() < 2400 else 0
+    set_deadlines(self, kill_at_s, extension_end_s)
+init_timer.InitTimer.set_deadlines = set_lead_and_deadlines
 """
 # The thread that has started a command does not run again.
 STALLED_SPAWN_SCRIPT = """
@@ -182,11 +192,11 @@ async def finish_task_under_paused_init(site, pilot):
 
 def test_paused_init_is_resumed_before_the_lease_ends():
     async def run_task():
-        async with open_patched_site(RESUME_LEAD_SCRIPT.format(600)) as site:
-            pilot = await site.grant_to_pilot(
-                1, lease_until_s=read_clock_s() + 600 + LEASE_S, end_by_s=read_clock_s() + 1200
-            )
+        async with open_patched_site(RESUME_AFTER_RENEWAL_SCRIPT) as site:
+            now_s = read_clock_s()
+            pilot = await site.grant_to_pilot(1, lease_until_s=now_s + 600, end_by_s=now_s + 2400)
             await finish_task_under_paused_init(site, pilot)
+            pilot.send(RenewLease(pilot.create_authority(), now_s + 1800))
             return await pilot.receive_outcome(1)
 
     assert asyncio.run(run_task()).kind == "exited"
