@@ -19,6 +19,7 @@ from nodelease.result_directories import STAGING_VARIABLE
 from tests.agent.harness import TIMEOUT_S, open_site
 from tests.agent.test_containment import IS_ROOT, with_agent
 from tests.agent.test_namespaces import DIRECTORIES, run_script
+from tests.program_check import extend_program_check
 
 
 @pytest.fixture
@@ -193,7 +194,8 @@ def test_local_cluster_drops_only_the_private_directory_of_its_former_release(st
 
 
 def test_site_refuses_private_directories_through_each_interface(start_cluster, path, tmp_path):
-    cluster = start_cluster(1, 1, replicas=1, node={"private_directories": list(DIRECTORIES)})
+    with extend_program_check(tmp_path):
+        cluster = start_cluster(1, 1, replicas=1, node={"private_directories": list(DIRECTORIES)})
     error_text = f"_directory='{create_directory(path)}' is in this node's private /tmp"
     with Client(cluster.client_config_path) as client:
         client.start_pilot("tomo", 1)

@@ -17,6 +17,7 @@ from nodelease.config import load_site_config
 from nodelease.local.cluster import LocalCluster
 from nodelease.verify.waiting import wait_until
 from tests.cluster.support import inject_fault
+from tests.program_check import extend_program_check
 from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_system
 
 REQUEST = ("urgent", "request", "--deadline=2m", "--grace=0", "--walltime=10m")
@@ -28,7 +29,9 @@ NODE_COUNT = 4
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("runs") / "cluster"
-    with LocalCluster.create(directory, NODE_COUNT, 1, 1, policy={"urgent_headroom_nodes": 0}) as cluster:
+    with extend_program_check(directory.parent):
+        cluster = LocalCluster.create(directory, NODE_COUNT, 1, 1, policy={"urgent_headroom_nodes": 0})
+    with cluster:
         yield cluster
 
 

@@ -146,13 +146,15 @@ def test_drained_node_shows_its_reason(cluster, client, open_page):
 
 def test_pilot_shows_why_its_tasks_wait_and_what_they_used(cluster, client, open_page):
     client.start_pilot("sized", 1)
-    tasks = [TaskSpec(command=("true",), name=MARKUP), TaskSpec(command=("sleep", "600"), key="first")]
+    allocate = (sys.executable, "-S", "-c", "b'x' * (200 << 20)")
+    tasks = [TaskSpec(command=allocate, name=MARKUP), TaskSpec(command=("sleep", "600"), key="first")]
     client.submit_tasks("sized", [*tasks, TaskSpec(command=("true",), after=("first",))])
     page = open_page(cluster)
     page.get_by_role("link", name="sized", exact=True).click()
     expect(find_value(page, "Reason")).to_contain_text("dependenc")
     page.get_by_role("link", name="succeeded 1").click()
-    expect(find_row(page, "tasks", "1")).to_contain_text(re.compile(rf"{MARKUP}succeeded.*:\d\d:.*\d MB"))
+    row_pattern = re.compile(rf"{MARKUP}succeeded.*:\d\d:.*s2[0-4]\d MB")
+    expect(find_row(page, "tasks", "1")).to_contain_text(row_pattern)
 
 
 def test_job_shows_where_steps_run(cluster, client, open_page, tmp_path):
