@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import NoReturn
 
+from c_programs import use_static_probe
 from command_line import create_parser, parse_count, run_main
 from evidence_stream import Forwarder
 from model_agents import run_model_agents
@@ -88,6 +89,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--run-directory", type=Path, required=True, help="gets one for each real agent")
     parser.add_argument("--evidence-directory", type=Path, required=True, help="the same as for scale.py")
     parser.add_argument("--collector", required=True, metavar="HOST:PORT", help="the same as for scale.py")
+    parser.add_argument("--static", action="store_true", help="the same as for scale.py")
     options = parser.parse_args()
     if not options.real_nodes and not options.model_nodes:
         parser.error("neither --real-nodes nor --model-nodes is given")
@@ -105,6 +107,8 @@ def start_node_processes(options: argparse.Namespace) -> Iterator[ProcessGroup]:
         for port, name in enumerate(real_names + model_names, options.first_port)
     }
     evidence = Evidence(options.evidence_directory, addresses)
+    if options.static:
+        use_static_probe(evidence)
     targets = create_model_targets(
         options.site_config,
         {name: addresses[name] for name in model_names},

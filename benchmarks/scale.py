@@ -19,10 +19,12 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from c_programs import use_static_probe
 from command_line import create_parser, parse_count, run_main
 from evidence_stream import check_remote_attempts, run_collector, wait_for_last_records
 from node_host import ProcessGroup, create_model_targets
 from scale_run import PHASE_TIMEOUT_S, ScaleRun, wait_for_nodes
+from site_breakdown import write_requests
 
 from nodelease import Client
 from nodelease.local.cluster import LocalCluster
@@ -81,9 +83,13 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--fault-duration", type=float, default=60.0, help="seconds of requests under faults")
     add_site_options(parser, agents_per_process=250)
     parser.add_argument("--interrupted-nodes", help="on separate machines: those that you kill or cut off")
+    parser.add_argument("--static", action="store_true", help="as in storm.py; only for real agents")
+    parser.add_argument(
+        "--requests", type=Path, help="a file for site_breakdown.py; valid if the gate passes"
+    )
     options = parser.parse_args()
     for name, value in vars(options).items():
-        if isinstance(value, int | float) and (
+        if type(value) in (int, float) and (
             value < 0 or (value == 0 and name not in ("fault_duration", "gateways"))
         ):
             parser.error(f"--{name.replace('_', '-')}={value} is too small")
@@ -197,6 +203,8 @@ def run_benchmark(site: Site, options: argparse.Namespace, stack: contextlib.Exi
     workload = stack.enter_context(
         Workload(site.config_path, site.evidence_directory, task_duration_s=duration_s, estimate_s=duration_s)
     )
+    if options.static:
+        use_static_probe(workload.evidence)
     if options.collector:
         collector = functools.partial(run_collector, options.collector, site.evidence_directory)
         stack.callback(ProcessGroup({"collector": collector}, "spawn").close)
@@ -207,6 +215,8 @@ def run_benchmark(site: Site, options: argparse.Namespace, stack: contextlib.Exi
         time.sleep(options.steady_duration)
     with run.measure_phase(REQUEST_PHASE):
         calls = run.send_requests()
+    if options.requests:
+        write_requests(workload, calls, options.requests)
     interrupted_nodes = []
     if options.interrupted_nodes:
         interrupted_nodes = expand_host_list("interrupted_nodes", options.interrupted_nodes)

@@ -33,8 +33,8 @@ class TakenNode(NamedTuple):
     regrowth_s: float  # From the command's last end.
     order: float  # Its index in the answer's list, from 0 to 1.
     victim_count: int
-    cpu_s: float
-    queue_s: float
+    cpu_s: float = math.nan  # On one machine only, as is the next.
+    queue_s: float = math.nan
 
 
 def list_taken_nodes(
@@ -126,14 +126,13 @@ def print_last_nodes(requests: list[list[TakenNode]]) -> None:
         )
 
 
-def print_breakdown(
-    requests: list[list[TakenNode]], observations: list[Observation], floors_s: list[float] | None
-) -> None:
-    """`requests` and `observations` have one item for each request."""
-    node_count = len(requests[0])
+def print_phases(requests: list[list[TakenNode]]) -> list[int]:
+    """Return the indexes of the slowest 1% of `requests`."""
     latencies_s = [max(node.started_s for node in nodes) for nodes in requests]
-    print(f"Breakdown of {len(requests)} requests for {node_count} nodes: {format_distribution(latencies_s)}")
-    print(f"floor: {format_distribution(floors_s) if floors_s else 'none in --samples'}")
+    print(
+        f"Breakdown of {len(requests)} requests for {len(requests[0])} nodes: "
+        f"{format_distribution(latencies_s)}"
+    )
     order = sorted(range(len(requests)), key=latencies_s.__getitem__)
     slowest = order[-math.ceil(len(requests) / 100) :]
     print("Median ms until 50%, 90% and the last of the nodes | the same in the slowest 1% of the requests")
@@ -143,6 +142,15 @@ def print_breakdown(
             for group in (requests, [requests[index] for index in slowest])
         )
         print(f"  {title:15} {' | '.join(cells)}")
+    return slowest
+
+
+def print_breakdown(
+    requests: list[list[TakenNode]], observations: list[Observation], floors_s: list[float] | None
+) -> None:
+    """`requests` and `observations` have one item for each request."""
+    node_count, slowest = len(requests[0]), print_phases(requests)
+    print(f"floor: {format_distribution(floors_s) if floors_s else 'none in --samples'}")
     print_shares(observations, node_count)
     machine = sum_counters([observations[index] for index in slowest], "machine")
     core_s = len(os.sched_getaffinity(0)) * machine["time_s"]

@@ -26,6 +26,7 @@ POLL_INTERVAL_S = 0.001
 IN_CLOSE_WRITE, IN_CREATE = 0x8, 0x100
 INOTIFY_EVENT = struct.Struct("iIII")
 CPU_COLUMNS = {"idle": 4, "iowait": 5, "softirq": 7, "steal": 8}  # Of /proc/stat.
+DISK_PATHS = [path.with_name("stat") for path in Path("/sys/block").glob("*/device")]
 KTHREADD_PID = 2
 SPARE_DESCRIPTOR_COUNT = 16
 OTHER_NODES = "other nodes"
@@ -58,7 +59,7 @@ class Observation:
     node_queue_s: Counter[str] = field(default_factory=Counter)
 
 
-def read_machine_counters() -> dict[str, float]:
+def read_machine_counters(interface: str = "lo") -> dict[str, float]:
     cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
     rows = [row for row in map(str.split, Path("/proc/stat").read_text().splitlines()) if row[0] in cores]
     counters = {
@@ -66,8 +67,9 @@ def read_machine_counters() -> dict[str, float]:
         for name, column in CPU_COLUMNS.items()
     }
     counters["time_s"] = read_clock_s()
-    counters["sent_bytes"] = int(Path("/proc/net/dev").read_text().partition(" lo:")[2].split()[8])
-    disks = [path.read_text().split() for path in Path("/sys/block").glob("*/stat")]
+    interfaces = dict(line.strip().split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+    counters["sent_bytes"] = int(interfaces[interface].split()[8])
+    disks = [path.read_text().split() for path in DISK_PATHS]
     counters["written_bytes"] = 512 * sum(int(disk[6]) for disk in disks)
     counters["disk_wait_s"] = sum(int(disk[10]) for disk in disks) / 1000
     return counters

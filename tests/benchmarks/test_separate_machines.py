@@ -28,10 +28,13 @@ pytestmark = [pytest.mark.release, pytest.mark.cores(4)]
 
 @pytest.fixture
 def start_site(start_cluster, tmp_path):
-    """Return `start_site(real_count, model_count) -> (LocalCluster, options)`, with one compute machine."""
+    """Return `start_site(real_count, model_count) -> (LocalCluster, options)`, with one compute machine.
+
+    `tmp_path / "machine"` links to that machine's root directory.
+    """
     with contextlib.ExitStack() as stack:
 
-        def start(real_count, model_count):
+        def start(real_count, model_count, host_options=""):
             names = {"real": range(real_count), "model": range(model_count)}
             names = {kind: [f"{kind}{index}" for index in indexes] for kind, indexes in names.items()}
             cluster = start_cluster(1, 2, external_agent_names=[*names["real"], *names["model"]])
@@ -43,14 +46,16 @@ def start_site(start_cluster, tmp_path):
             evidence_directory.mkdir()
             options = f"{collector} --evidence-directory {evidence_directory}/records"
             lists = " ".join(f"--{kind}-nodes {','.join(each)}" for kind, each in names.items() if each)
-            stack.enter_context(
+            host = stack.enter_context(
                 start_benchmark(
                     f"node_host.py --site-config {cluster.site_config_path} --host {own_node.host} --slots 2 "
-                    f"--first-port {own_node.port + 1} --run-directory {tmp_path}/agents {lists} {options}",
+                    f"--first-port {own_node.port + 1} --run-directory {tmp_path}/agents {lists} {options} "
+                    f"{host_options}",
                     tmp_path,
                     create_machine_launcher(evidence_directory),
                 )
             )
+            (tmp_path / "machine").symlink_to(f"/proc/{host.pid}/root")
             with Client(cluster.client_config_path) as client:
                 node_count = real_count + model_count
                 wait_until(lambda: client.get_status().node_counts.get("free") == node_count, 60, "the nodes")
@@ -83,6 +88,34 @@ def test_storm_runs_on_a_node_host(start_site, tmp_path):
         f"heavy_storm.py {options} --node-memory-mb 0 --task-age 0 --count 2 --group-label agent", tmp_path
     )
     assert_figures(output, GATE, "until committed: p50 # s", "start latency: p50 # s")
+
+
+def test_recordings_of_a_head_and_a_compute_machine_give_a_breakdown(start_site, tmp_path):
+    _, options = start_site(4, 0, "--static")
+    *_, collector, _, evidence_directory = options.split()
+    shared_options = f"--collector {collector} --interface lo --interval 0.05"
+    with (
+        start_benchmark(f"storm_recorder.py {shared_options} --output head.gz", tmp_path) as head,
+        start_benchmark(
+            f"storm_recorder.py {shared_options} --output compute.gz "
+            f"--evidence-directory machine{evidence_directory}",
+            tmp_path,
+        ) as compute,
+    ):
+        output = run_benchmark(
+            f"scale.py {options} --nodes 4 --pilots 2 --request-nodes 2 --request-agents real --count 2 "
+            "--steady-duration 3 --fault-duration 0 --static --requests requests.json",
+            tmp_path,
+        )
+        assert_figures(output, GATE)
+        for recorder in (head, compute):
+            read_output(recorder)
+    assert_figures(
+        run_benchmark("site_breakdown.py requests.json --heads head.gz --compute compute.gz", tmp_path),
+        "Breakdown of 2 requests for 2 nodes: p50 # s",
+        "leader: busy #%*etcd cpu #",  # A local scheduler does not have the command line of a site.
+        "last to start # # #; compute.gz 100%",
+    )
 
 
 def test_requests_of_a_shift_are_joined_with_a_head_fault(start_site, tmp_path, monkeypatch):
