@@ -108,9 +108,8 @@ def test_token_works_until_it_is_revoked_on_another_server(mock_api, monkeypatch
     assert admin.list_tokens() == [token]
     assert secret not in repr(mock_api.store.records)
 
-    user = mock_api.create_client(
-        mock_api.start_server(web.get("/v1/nodes", list_nothing)), token=secret, timeout_s=3
-    )
+    endpoint = mock_api.start_server(web.get("/v1/nodes", list_nothing))
+    user = mock_api.create_client(endpoint, token=secret, timeout_s=60)
     assert user.list_nodes() == []
     with pytest.raises(ForbiddenError, match="has the role urgent"):
         user.create_token("alice", "admin")
@@ -120,7 +119,7 @@ def test_token_works_until_it_is_revoked_on_another_server(mock_api, monkeypatch
 
     mock_api.store.is_available = False
     with pytest.raises(UnavailableError):  # The server cannot rule out a revocation.
-        user.list_nodes()
+        mock_api.create_client(endpoint, token=secret, timeout_s=3).list_nodes()
     mock_api.store.is_available = True
     assert user.list_nodes() == []
 

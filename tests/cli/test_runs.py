@@ -29,8 +29,9 @@ NODE_COUNT = 4
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("runs") / "cluster"
+    timeouts = {"node_timeout_s": 60}  # A stopped agent is not quarantined.
     with extend_program_check(directory.parent):
-        cluster = LocalCluster.create(directory, NODE_COUNT, 1, 1, policy={"urgent_headroom_nodes": 0})
+        cluster = LocalCluster.create(directory, NODE_COUNT, 1, 1, timeouts, {"urgent_headroom_nodes": 0})
     with cluster:
         yield cluster
 
@@ -112,11 +113,15 @@ def test_command_that_exits_at_the_signal_before_its_walltime_has_its_own_result
     assert b"saved" in client.read_urgent_logs(request["id"], rank=1)
 
 
-def test_extension_names_the_node_that_it_did_not_reach_in_time(cluster, client):
-    request = client.request_urgent(["sleep", "600"], nodes=2, **OPTIONS | {"walltime_s": 4})
+@pytest.mark.parametrize(
+    "walltime_s", [pytest.param(15, marks=pytest.mark.slow), pytest.param(4, marks=pytest.mark.release)]
+)
+def test_extension_names_the_node_that_it_did_not_reach_in_time(cluster, client, walltime_s):
+    request = client.request_urgent(["sleep", "600"], nodes=2, **OPTIONS | {"walltime_s": walltime_s})
+    wait_until(lambda: client.get_urgent(request.id).ranks[1].state != "starting", TIMEOUT_S, "rank 1")
     [agent] = [process for process in cluster.list_processes() if process.name == request.nodes[1]]
     os.kill(agent.pid, signal.SIGSTOP)
-    threading.Timer(5, os.kill, (agent.pid, signal.SIGCONT)).start()
+    threading.Timer(walltime_s + 1, os.kill, (agent.pid, signal.SIGCONT)).start()
     with pytest.raises(ConflictError, match=rf"too late for .*{request.nodes[1]}"):
         client.extend_urgent(request.id, "1h")
     assert [rank.state for rank in client.release_urgent(request.id).ranks] == ["killed", "timed_out"]

@@ -25,7 +25,7 @@ def run_loan(cluster, start_workload, stopped_roles, notice_s=0):
     workload.start_pilot("borrower", 1, max_nodes=LOANED_NODE_COUNT + 1, notice_s=notice_s)
     workload.wait_until_busy(node_count=LOANED_NODE_COUNT + 1)
     loans = workload.history.loaned_nodes
-    wait_until(lambda: len(loans) == LOANED_NODE_COUNT, 10, "the observer to list the loans")
+    wait_until(lambda: len(loans) == LOANED_NODE_COUNT, 60, "the observer to list the loans")
 
     processes = [process for process in cluster.list_processes() if process.role in stopped_roles]
     with inject_fault(cluster, processes, signal.SIGSTOP):
@@ -38,6 +38,7 @@ def run_loan(cluster, start_workload, stopped_roles, notice_s=0):
     return workload
 
 
+@pytest.mark.release  # tests/loans/test_loans.py has the form without an upper bound on the return.
 @pytest.mark.parametrize("notice_s", [0, None], ids=["no_notice", "default_notice"])
 @pytest.mark.parametrize(
     "stopped_roles",

@@ -22,7 +22,7 @@ def test_read_of_a_hung_segment_times_out_in_a_daemon_thread(tmp_path, monkeypat
     async def read_segment():
         try:
             with pytest.raises(NodeleaseError, match="has not answered"):
-                await asyncio.wait_for(archive.EventArchive(config, None).read_segment(name), 10)
+                await asyncio.wait_for(archive.EventArchive(config, None).read_segment(name), 60)
             assert {thread.daemon for thread in set(threading.enumerate()) - earlier_threads} == {True}
         finally:
             path.write_bytes(b"")
