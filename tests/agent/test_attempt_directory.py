@@ -1,5 +1,6 @@
 """The init creates the result directory of an attempt."""
 
+import asyncio
 import os
 import stat
 
@@ -9,7 +10,8 @@ from nodelease.agent.containment.attempt_directory import prepare_attempt
 from nodelease.protocol.attempts import ResultTarget
 from nodelease.protocol.inheritance import Inheritance
 from nodelease.protocol.message import Command
-from nodelease.result_directories import STAGING_VARIABLE
+from nodelease.result_directories import STAGING_VARIABLE, wrap_command
+from tests.agent.harness import open_site
 
 
 def create_directory(path, *, umask=0o022):
@@ -32,3 +34,17 @@ def test_new_directories_have_the_umask_of_the_task(tmp_path, umask):
 def test_directory_of_a_withdrawn_attempt_is_emptied(tmp_path):
     (create_directory(tmp_path) / "partial").touch()
     assert not os.listdir(create_directory(tmp_path))
+
+
+def test_directory_that_cannot_be_created_is_an_error_of_the_node():
+    async def run_task():
+        async with open_site() as site:
+            await site.start_daemon()
+            pilot = await site.grant_to_pilot(1)
+            environment = {STAGING_VARIABLE: "/dev/null/out/.attempts-p"}
+            target = ResultTarget(1, False, "-epoch1")
+            pilot.launch(1, wrap_command(("true",)), environment=environment, result_target=target)
+            outcome = await pilot.receive_outcome(1)
+            assert "cannot create the result directory" in outcome.node_error
+
+    asyncio.run(run_task())

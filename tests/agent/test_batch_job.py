@@ -10,6 +10,7 @@ from nodelease.protocol.attempts import AttemptId, ConfirmOutcomes
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import NodeReport, Revoke
 from tests.agent.harness import QUEUE_ID, list_children, open_site, wait_until
+from tests.agent.test_former_owner import add_hook
 from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_system
 
 HOLDER_SCRIPT = """
@@ -160,3 +161,44 @@ def test_hung_log_delays_no_handoff(tmp_path):
 
     with mount_slow_file_system(tmp_path / "mount") as file_system:
         run_with_task(hand_over, WAIT_FOR_FILE.format(0), prelude=prelude)
+
+
+def test_holder_reports_unsaved_results_and_delivers_them_before_its_exit():
+    prelude = """
+import asyncio, os, sys
+from nodelease.agent.output.saver import OutputSaver
+def save_outcome(*arguments, original=OutputSaver.save_outcome):
+    if os.path.exists(sys.argv[1] + "/work/synced"):
+        original(*arguments)
+    else:
+        open(sys.argv[1] + "/work/syncing", "w").close()
+        asyncio.get_running_loop().call_later(0.01, save_outcome, *arguments)
+OutputSaver.save_outcome = save_outcome
+"""
+
+    async def check_holder_exit(site, pilot):
+        await site.wait_for_files("syncing")
+        site.scheduler.send(Revoke(2, read_clock_s(), read_clock_s(), decommissioned_holder_id="7_1"))
+        assert (await site.scheduler.receive(NodeReport, epoch=2, state="clean")).has_unsaved_results
+        (site.work_directory / "synced").touch()
+        assert (await pilot.receive_outcome(1)).kind == "exited"
+        await confirm_and_wait_for_exit(site, pilot)
+
+    run_with_task(check_holder_exit, "head -c 100000 /dev/zero; touch ready", prelude=prelude)
+
+
+def test_hooks_of_the_next_holder_get_the_former_owner():
+    async def run_holders():
+        async with open_site() as site:
+            add_hook(site, "echo $NODELEASE_FORMER_OWNER >> owners")
+            (directory := site.directory / "output/holders").mkdir(parents=True)
+            await site.start_daemon("-c", HOLDER_SCRIPT, site.directory, "600")
+            await site.scheduler.receive(NodeReport, state="clean")
+            await site.grant_to_pilot(1)
+            await wait_until(lambda: any(directory.glob("*.former-owner")))
+            site.process.kill()
+            await site.start_daemon("-c", HOLDER_SCRIPT.replace('"run"', '"next"'), site.directory, "600")
+            await site.scheduler.receive(NodeReport, state="clean")
+            assert (site.work_directory / "owners").read_text().splitlines() == ["", "pilot:p"]
+
+    asyncio.run(run_holders())

@@ -5,13 +5,16 @@ import contextlib
 import gzip
 import signal
 import sys
+from unittest.mock import Mock
 
 import pytest
 
+from nodelease.agent.containment import recipients
+from nodelease.agent.containment.process_table import Process
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
-from nodelease.protocol.node import NodeReport, RankCommand, Revoke
-from tests.agent.harness import TIMEOUT_S, open_patched_site, wait_until
+from nodelease.protocol.node import Grant, NodeReport, RankCommand, Revoke
+from tests.agent.harness import CURRENT_USER, TIMEOUT_S, open_patched_site, wait_until
 from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON
 
 TERM, USR1 = signal.SIGTERM, signal.SIGUSR1
@@ -337,3 +340,30 @@ def test_restarted_agent_reports_the_interruption():
                 assert (report.exit_code, report.is_interrupted) == (0, True)
 
     asyncio.run(run_command())
+
+
+def test_extension_does_not_end_the_wait_for_a_checkpoint():
+    save = "await_file exited; sleep 1; printf state >checkpoint; exit"
+    script = f"(trap '{save}' USR1; while :; do block; done) & trap : USR1; await_file extended; : >exited"
+
+    async def run_command():
+        async with open_script_site(script, USR1, "leftovers.GROUP_TIMEOUT_S = 0.1\n") as site:
+            await warn_command(site, USR1, "auto")
+            site.scheduler.send(
+                Grant(1, 2, site.hello.boot_id, "pilot:p", CURRENT_USER, read_clock_s() + 900)
+            )
+            await site.scheduler.receive(NodeReport, version=2)
+            (site.work_directory / "extended").touch()
+            await receive_exit(site)
+            assert read_file(site, "checkpoint") == "state"
+
+    asyncio.run(run_command())
+
+
+def test_selection_reads_the_descriptors_of_each_process_once(monkeypatch):
+    processes = [Process(pid, pid, 2**23) for pid in range(2**23, 2**23 + 768)]
+    ends = [Mock(is_readable=True, descriptor=0, is_named=False)]
+    monkeypatch.setattr(recipients, "_read_handled_mask", lambda process, _: process.pid % 2 << TERM - 1)
+    monkeypatch.setattr(recipients, "list_pipe_ends", list_pipe_ends := Mock(return_value=ends))
+    selection = recipients.select_recipients("auto", TERM, 2**23, processes, is_main_ours=False)
+    assert selection.recipients == processes and 0 < list_pipe_ends.call_count <= len(processes)

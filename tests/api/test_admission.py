@@ -4,6 +4,7 @@ import time
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from aiohttp.test_utils import make_mocked_request
 
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.api import admission, routes
@@ -70,3 +71,16 @@ def test_call_is_skipped_if_its_client_disconnected_while_it_waited(is_connected
     with contextlib.nullcontext() if is_connected else pytest.raises(UnavailableError, match="disconnected"):
         asyncio.run(routes.SchedulerRoutes(Mock(), Mock())._serve_request(endpoint, request))
     assert endpoint.call_function.called == is_connected
+
+
+@pytest.mark.parametrize("path", ["/v1/clock", "/metrics"])
+def test_flood_of_light_calls_is_bounded(monkeypatch, path):
+    async def run_all():
+        request, light_calls = make_mocked_request("GET", path), admission.LightCallAdmission()
+        calls = (light_calls.admit_call(request, handler) for _ in range(200))
+        return await asyncio.gather(*calls, return_exceptions=True)
+
+    handler = AsyncMock()
+    monkeypatch.setattr(admission, "time", Mock(monotonic=lambda: 0.0, thread_time=lambda: 0.0))
+    error_count = sum(isinstance(result, UnavailableError) for result in asyncio.run(run_all()))
+    assert (handler.await_count, error_count) == (11, 189)

@@ -1,18 +1,20 @@
 import contextlib
+import math
 import os
 import signal
 import socket
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import parsl
 import psutil
 import pytest
 from parsl.executors.errors import BadStateException, InvalidResourceSpecification
-from parsl.executors.high_throughput.errors import ManagerLost
+from parsl.executors.high_throughput.errors import ManagerLost, WorkerLost
 
-from nodelease import InvalidInputError
+from nodelease import InvalidInputError, NotFoundError
 from nodelease.integrations.parsl import NodeleaseExecutor, NodeleaseProvider
 from nodelease.integrations.parsl_accelerators import create_script
 from nodelease.verify.waiting import wait_until
@@ -305,3 +307,18 @@ def test_workers_get_only_the_resources_of_their_manager(
             futures = [get_devices(len(expected)) for _ in expected]
             assert {future.result(120) for future in futures} == expected
             assert [manager["worker_count"] for manager in executor.connected_managers()] == [len(expected)]
+
+
+@pytest.mark.parametrize(
+    ("error", "reclaim_seen_at_s", "expected_cost"),
+    [
+        (ManagerLost(b"7", "host"), -math.inf, 0),
+        (WorkerLost(0, "host"), math.inf, 0),
+        (WorkerLost(0, "host"), -math.inf, 1),
+    ],
+    ids=["purged_manager", "worker_during_a_reclaim", "worker_without_a_reclaim"],
+)
+def test_retry_cost_of_a_loss(error, reclaim_seen_at_s, expected_cost):
+    provider = Mock(_reclaim_seen_at_s=reclaim_seen_at_s)
+    provider._client.get_task.side_effect = NotFoundError("the task is purged")
+    assert NodeleaseProvider._compute_retry_cost(provider, None, error, None) == expected_cost

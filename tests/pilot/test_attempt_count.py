@@ -2,6 +2,7 @@ from functools import partial
 
 import pytest
 
+from nodelease.config import Policy
 from nodelease.protocol.allocation import Allocation
 from tests.pilot.calls import describe_task
 from tests.pilot.harness import Harness, create_task
@@ -34,3 +35,15 @@ def test_lost_work_after_a_crash_of_the_site_excludes_the_downtime(monkeypatch):
     harness.start_incarnation()
     harness.run_for(2)
     assert harness.queue.killed_slot_s == pytest.approx(20, abs=2)
+
+
+def test_attempt_of_a_former_batch_job_is_reclaimed_and_not_lost(monkeypatch):
+    harness = Harness(node_count=1, slots=1)
+    harness.submit(create_task(10_000))
+    harness.grant()
+    harness.run_for(20)
+    harness.restart_node("n0")
+    monkeypatch.setattr("tests.pilot.harness.Policy", partial(Policy, allocation_start_time=harness.now_s))
+    harness.start_incarnation()
+    harness.run_for(2)
+    assert [attempt.outcome.kind for attempt in harness.queue.tasks[1].history] == ["reclaimed"]

@@ -14,7 +14,7 @@ from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.queue.validation import validate_submission
 from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.errors import ConflictError, InvalidInputError
-from nodelease.protocol.inheritance import MAX_INHERITED_BYTES, Inheritance, pack_variables
+from nodelease.protocol.inheritance import MAX_INHERITED_BYTES, Inheritance, pack_variables, unpack_variables
 from nodelease.protocol.message import Command
 from nodelease.protocol.tasks import Submission, TaskSpec
 from nodelease.scheduler.owners.submissions import validate_command
@@ -83,3 +83,9 @@ def test_keys_of_release_0_3_1_stay_valid_although_path_was_content(second_key):
     assert submit(create_inheritance(10), second_key).is_duplicate
     with pytest.raises(ConflictError):
         submit(create_inheritance(10), "third", environment={"NAME": "value"})
+
+
+def test_tmpdir_of_the_submitting_job_is_not_stored(monkeypatch):
+    monkeypatch.setenv("TMPDIR", "/scratch/ended-job")
+    monkeypatch.setenv("SAMPLE", "7")
+    assert unpack_variables(capture_inheritance("ALL")).keys() & {"TMPDIR", "SAMPLE"} == {"SAMPLE"}

@@ -4,16 +4,19 @@ import asyncio
 import errno
 import os
 import pwd
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
 from nodelease.pilot import views
+from nodelease.pilot.dispatch.node_health import NodeHealth
 from nodelease.pilot.publisher import Publisher
 from nodelease.pilot.publisher_process import PublisherProcess
 from nodelease.pilot.queue.recent_publications import NODE_RESULT_COUNT
 from nodelease.pilot.queue.records import Cancelled, Purged
 from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.protocol.attempts import AttemptId, Outcome
 from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.publication import PublicationRequest
 from nodelease.result_directories import format_marker_suffix, publish_attempt
@@ -177,3 +180,15 @@ def test_existing_result_counts_as_published_only_with_the_marker_of_the_attempt
 def test_publisher_decodes_the_request_of_a_pilot_from_before_an_upgrade():
     request = msgspec.json.decode(b'{"attempts": [["/out", 1, 2]]}', type=PublicationRequest)
     assert request.attempts == [("/out", 1, 2, None, "")]
+
+
+def test_missing_result_is_a_failure_of_its_node(staged_pilot, tmp_path):
+    publisher, queue, _ = staged_pilot
+    health, task = NodeHealth(), queue.unfinished_tasks[1]
+    publisher._get_health = lambda: health
+    health.record_start("node", task, 0.0)
+    outcome = Outcome(AttemptId(1, 1), 1, "exited", 0, 1.0, marker_suffix="-epoch1")
+    health.record_outcome(Mock(record=Mock(node="node")), Mock(task=task, started_at_s=0.0), outcome, 1.0)
+    (tmp_path / "out/.attempts-p/1.1").rmdir()
+    asyncio.run(publisher.publish_new_attempts())
+    assert health.count_consecutive_failures("node", task.entry.program) == 1

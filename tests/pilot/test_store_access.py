@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import math
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from nodelease.pilot.service import PilotService
 from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import UnavailableError
-from tests.pilot.harness import Harness
+from tests.pilot.harness import Harness, create_task
 
 
 @pytest.mark.parametrize(
@@ -49,3 +50,19 @@ def test_lease_is_renewed_only_while_the_store_is_reachable():
         harness.pilot.core.negotiator.is_store_unreachable = is_unreachable
         harness.run_for(5)
         assert bool(harness.list_messages(Renew)) != is_unreachable
+
+
+def test_no_task_starts_while_the_store_is_almost_full(monkeypatch):
+    monkeypatch.setattr("nodelease.pilot.service.LAUNCH_USAGE_INTERVAL_S", 0)
+    harness = Harness()
+    harness.submit(create_task(1, 20))
+    harness.run_for(1)
+    service = AsyncMock(get_dispatcher=lambda: harness.pilot.core.dispatcher)
+    for usage_fraction in (0.91, 0.89):
+        service._store_client.get_usage_fraction.side_effect = [usage_fraction, asyncio.CancelledError]
+        with contextlib.suppress(asyncio.CancelledError):
+            asyncio.run(PilotService._monitor_store_usage(service))
+        if not harness.grants:
+            harness.grant()
+        harness.run_for(2)
+        assert bool(harness.starts) == (usage_fraction < 0.9)

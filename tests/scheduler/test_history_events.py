@@ -1,5 +1,8 @@
+import pytest
+
 from nodelease.protocol.resources import Event
 from nodelease.scheduler.events.history import History
+from tests.scheduler.harness import Cluster
 
 
 def create_event(sequence, time, kind, **fields):
@@ -22,3 +25,14 @@ def test_ownership_ends_at_its_expiry_during_an_outage():
     assert [usage.node_s for usage in history.compute_usage(50.0).values()] == [9.0]
     history.apply_event(end_event)
     assert [usage.node_s for usage in history.compute_usage(200.0).values()] == [9.0]
+
+
+def test_next_leader_records_how_long_ago_a_grant_has_expired():
+    cluster = Cluster(1)
+    cluster.submit_job(1, 5)
+    cluster.advance_time(1)
+    cluster.now_s += 104
+    cluster.elect_leader()
+    cluster.advance_time(10)
+    [event] = (event for event in cluster.scheduler.ledger.events if event.overdue_s)
+    assert event.time_s - event.overdue_s["n00"] == pytest.approx(cluster.now_s - 110, abs=1)

@@ -423,3 +423,14 @@ def test_transfer_key_is_not_repeated_after_a_restore(cluster):
     [before] = cluster.sync_pool().transfers
     cluster.scheduler.ledger.runs["urgent:u1"].record.generation_base += 2**40
     assert cluster.sync_pool().transfers[0].key != before.key
+
+
+def test_transfer_waits_for_unsaved_results_until_its_deadline_is_near(cluster):
+    build_report = cluster.agents["h2"].build_report
+    cluster.agents["h2"].build_report = lambda now_s: replace(build_report(now_s), has_unsaved_results=True)
+    cluster.report_job("held")
+    cluster.advance_time(1)
+    [transfer] = cluster.sync_pool().transfers
+    assert (transfer.nodes, transfer.has_unsaved_results) == (["h2", "h3"], True)
+    cluster.advance_time(transfer.remaining_s - POOL.transfer_margin_s / 2)
+    assert not cluster.sync_pool().transfers[0].has_unsaved_results

@@ -40,3 +40,14 @@ def test_job_hides_no_directory_and_marks_its_shared_ones(tmp_path):
     config = load_site_config(state.site_config_path)
     assert not config.node.private_directories
     assert read_site_id(list_shared_directories(config))
+
+
+@pytest.mark.parametrize(
+    ("output", "expected_phase"),
+    [("7 1:00 RUNNING\n", "active"), ("7 0:00 COMPLETING\n", "completing"), ("8 1:00 RUNNING\n", "ended")],
+)
+def test_phase_of_a_former_job(monkeypatch, output, expected_phase):
+    monkeypatch.setenv("SLURM_JOB_ID", "8")
+    monkeypatch.setenv("SLURM_JOB_NUM_NODES", "1")
+    monkeypatch.setattr("nodelease.integrations.slurm.allocation.run_command", lambda _: output)
+    assert SlurmAllocation().read_job_phase("7") == expected_phase

@@ -2,10 +2,13 @@ import asyncio
 import itertools
 import json
 import time
+from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 from aetcd import rpc
 
+from nodelease.protocol.errors import UnavailableError
+from nodelease.store import member as store_member
 from nodelease.store.gate import find_refusal_reason
 from nodelease.store.member import LEARNER_MARKER_PATH, START_DELAY_S
 from nodelease.store.wal import DiskState, read_disk_state
@@ -283,3 +286,19 @@ async def test_only_member_restarts_but_not_with_an_empty_disk(single_store):
     result = single_store.run_command("run", *single_store.get_member_options("a"))
     assert result.returncode == 2
     assert "--new-cluster" in result.stdout
+
+
+async def test_learner_returns_to_its_gate_if_a_voter_waits_without_a_quorum(tmp_path, monkeypatch):
+    gate, leader, etcd, client = MagicMock(_data_directory=tmp_path), AsyncMock(), MagicMock(), MagicMock()
+    gate._require_no_blocked_peer = lambda _: store_member.StartGate._require_no_blocked_peer(gate, client)
+    leader.cluster.MemberAdd.return_value = rpc.MemberAddResponse()
+    etcd.return_value.__enter__.return_value.poll.side_effect = [None, None, 1]
+    client.return_value.__aenter__.return_value.channels = [AsyncMock(**{"get_status.return_value": None})]
+    states = [{"a": "with_leader", "b": RECENT}, {"a": "without_leader", "b": RECENT}]
+    monkeypatch.setattr(store_member, "fetch_peer_states", fetch_states := AsyncMock(side_effect=states))
+    monkeypatch.setattr(store_member, "get_peer_url", lambda _: "https://127.0.0.1:1")
+    monkeypatch.setattr(store_member, "run_child_etcd", etcd)
+    monkeypatch.setattr(store_member, "StoreClient", client)
+    with pytest.raises(UnavailableError, match="b has restarted during the copy"):
+        await store_member.StartGate._join_as_learner(gate, client, leader)
+    assert fetch_states.await_count == 2

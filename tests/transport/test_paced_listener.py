@@ -13,6 +13,7 @@ import uvloop
 from nodelease.certificates import create_certificates
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.service_host import RunPilots
+from nodelease.transport import endpoints
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import SERVICE_SERVER_NAME, is_connection_refused, maintain_connection
 from nodelease.transport.paced_listener import AGENT_PRIORITY, accept_connections, create_listening_socket
@@ -237,3 +238,22 @@ def test_a_dialer_has_keepalive_before_its_handshake(tmp_path: Path, monkeypatch
     monkeypatch.setattr(TlsLayer, "open", record_option)
     uvloop.run(run_test())
     assert all(options)
+
+
+def test_listener_of_an_agent_closes_the_oldest_idle_sockets(tmp_path, monkeypatch):
+    async def run_test():
+        create_certificates(tmp_path, {AGENT: []})
+        context = create_context(str(tmp_path), AGENT, is_server=True)
+        async with await endpoints.start_listener("127.0.0.1:0", context, lambda _: None) as server:
+            with contextlib.ExitStack() as stack:
+                readers = []
+                for _ in range(10):
+                    reader, writer = await asyncio.open_connection(*server.sockets[0].getsockname())
+                    stack.callback(writer.close)
+                    readers.append(reader)
+                async with asyncio.timeout(60):
+                    assert [await reader.read() for reader in readers[:6]] == [b""] * 6
+                assert not any(reader.at_eof() for reader in readers[6:])
+
+    monkeypatch.setattr(endpoints, "MAX_OPEN_HANDSHAKE_COUNT", 4)
+    asyncio.run(run_test())
