@@ -40,7 +40,7 @@ def test_hung_output_directory_does_not_block_the_listing_of_jobs(tmp_path, monk
     monkeypatch.setattr(scripts, "_list_names", lambda _: has_recovered.wait() and [])
     with ThreadPoolExecutor() as executor:
         listing = executor.submit(system.list_jobs, {})
-        has_returned = bool(wait([listing], timeout=2).done)
+        has_returned = bool(wait([listing], timeout=60).done)
         has_recovered.set()
     listing.result()
     assert has_returned

@@ -144,7 +144,9 @@ def test_drains_and_reservations_exclude_nodes(slurm, node_fields, reservation_f
 def test_job_with_a_changed_name_or_comment_is_identified_by_its_script(slurm, monkeypatch, name, comment):
     def read_job_rows(_, *options):
         is_hidden = name != "nl-transfer" and any(option.startswith("--name=") for option in options)
-        return [] if is_hidden else [["9", name, "ana", "RUNNING", "1", "n1", "None", comment]]
+        return (
+            [] if is_hidden else [["9", name, "ana", "RUNNING", "1", "n1", "1000", "1060", "None", comment]]
+        )
 
     def list_keys(recorded_key):
         return [job.key for job in slurm.system.list_jobs({"9": recorded_key})[0]]
