@@ -64,7 +64,7 @@ SLOW_PREFIXES = (
     "tests/store/test_integrity.py::test_corrupt_member_is_removed_",
     "tests/store/test_integrity.py::test_lagging_member_",
     "tests/store/test_lost_renames.py::test_member_starts_with_every_write_",
-    "tests/store/test_partitions.py",
+    "tests/store/test_partitions.py::test_second_partition_",
     "tests/store/test_start_gate.py::test_acknowledged_commits_survive_faults_under_load",
     "tests/store/test_start_gate.py::test_all_members_down[empty_disk]",
     "tests/store/test_start_gate.py::test_gate_keeps_acknowledged_writes[empty_disk]",

@@ -1,16 +1,22 @@
 """Partitions that drop packets silently, in a network namespace of the test."""
 
 import asyncio
+import contextlib
 import os
 import shutil
+import socket
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import pytest
 from aetcd import rpc
 
-from tests.store.harness import StoreCluster
+from nodelease.linux import duplicate_descriptor, open_pidfd
+from nodelease.protocol.identifiers import split_address
+from nodelease.store import peer_sockets
+from tests.store.harness import StoreCluster, wait_until
 
 PARTITION_S = 15.5  # TCP's next retransmission would then be 10 s away.
 PAUSE_S, COMMIT_TIMEOUT_S = 3.0, 5.0
@@ -44,6 +50,32 @@ async def run_partitions(store):
         await client.call("kv", "DeleteRange", rpc.DeleteRangeRequest(key=b"key"), COMMIT_TIMEOUT_S)
 
 
+def list_backoff_limits(pid, peer_address):
+    """Return whether each socket of process `pid` on `peer_address` has a limit of TCP's backoff."""
+    limits, pidfd = [], open_pidfd(pid)
+    for name in os.listdir(f"/proc/{pid}/fd"):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:  # Closed, or not a TCP socket.
+            stack.callback(os.close, descriptor := duplicate_descriptor(pidfd, int(name)))
+            stack.callback((duplicate := socket.socket(fileno=descriptor)).detach)
+            get_option = partial(duplicate.getsockopt, socket.IPPROTO_TCP)
+            timeout_ms = get_option(socket.TCP_USER_TIMEOUT)
+            if duplicate.getsockname()[:2] == split_address(peer_address):
+                limits.append(False)
+                limits[-1] = 0 < timeout_ms <= 2000 or get_option(peer_sockets.TCP_RTO_MAX_MS) <= 2000
+    os.close(pidfd)
+    return limits
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+async def test_backoff_is_limited_on_the_listener_and_the_streams_of_each_member(store):
+    def has_limits(member):
+        limits = list_backoff_limits(store.processes[member.name].pid, member.peer_address)
+        return len(limits) >= len(store.names) and all(limits)
+
+    await wait_until(lambda: all(map(has_limits, store.config.store)))
+
+
+@pytest.mark.release
 @pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("nft"), reason="needs root and nft")
 def test_second_partition_soon_after_the_first_leaves_a_quorum(tmp_path):
     if subprocess.run(["unshare", "--net", "nft", "list", "ruleset"], capture_output=True).returncode:
