@@ -13,7 +13,7 @@ Cause: `list_reserved_nodes` (integrations/slurm/requirements.py:52) reads neith
 """
 
 from _helpers import run_command, run_slurm_reproduction, start_site, write_script
-from support import Result, require_control
+from support import Result, require_control, wait_until
 
 # The reservation's fields, and the script's header.
 CASES = (
@@ -33,6 +33,9 @@ def request_scripts(site, delay_minutes):
             site.client.wait_for_urgent(request.id, timeout_s=30)
         else:
             errors.append(f"{fields[0]}: {request.reason}")
+        wait_until(
+            lambda: not run_command("squeue", "--noheader", "--name=nodelease-transfer"), "the job ended"
+        )
         run_command("scontrol", "delete", name)
     return Result(not errors, f"{len(errors)} of {len(CASES)} scripts are refused {errors}")
 
