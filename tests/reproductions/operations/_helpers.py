@@ -205,11 +205,6 @@ class Site:
         pilot = self.client.wait_for_pilot(name, node_count=node_count, timeout_s=60)
         require_setup(pilot.state == "running", f"pilot {name} is {pilot.state}: {pilot.reason}")
 
-    def create_backup(self):
-        path = self.directory / "store.db"
-        self.run_cli("store", "backup", path, "--config", self.config_path)
-        return path
-
     def restore_member(self, name, source, generation=1, *, check=True):
         """Move the member's data directory away, restore `source`, and return the process."""
         if (data_directory := self.get_data_directory(name)).exists():

@@ -134,9 +134,6 @@ class Slurm:
     def start_slurmd(self, name):
         self.processes[name].stdin.write(b"start\n")
 
-    def signal_slurmd(self, name, signal_number):
-        os.kill(min(list_pids("slurmd", "-N", name)), signal_number)
-
     def get_node_states(self):
         output = run_command("sinfo", "--noheader", "--Node", "--format=%N %T")
         return dict(line.split() for line in output.splitlines())
