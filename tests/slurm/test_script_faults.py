@@ -32,7 +32,10 @@ def test_script_does_not_start_late_if_the_clock_of_a_failed_bridge_was_ahead(tm
     assert subprocess.run([path], capture_output=True).stdout == b""
 
 
-def test_hung_output_directory_does_not_block_the_listing_of_jobs(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "timeout_s", [scripts.COMMAND_TIMEOUT_S - 1, pytest.param(2, marks=pytest.mark.release)]
+)
+def test_hung_output_directory_does_not_block_the_listing_of_jobs(tmp_path, monkeypatch, timeout_s):
     pool = Pool(partition="pool", max_nodes=1, urgent_partition="urgent")
     system = commands.SlurmSystem(pool, tmp_path / "site.toml", tmp_path)
     has_recovered = threading.Event()
@@ -40,7 +43,7 @@ def test_hung_output_directory_does_not_block_the_listing_of_jobs(tmp_path, monk
     monkeypatch.setattr(scripts, "_list_names", lambda _: has_recovered.wait() and [])
     with ThreadPoolExecutor() as executor:
         listing = executor.submit(system.list_jobs, {})
-        has_returned = bool(wait([listing], timeout=60).done)
+        has_returned = bool(wait([listing], timeout=timeout_s).done)
         has_recovered.set()
     listing.result()
     assert has_returned
