@@ -4,6 +4,7 @@ import itertools
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from nodelease.scheduler.leadership.decision import LeadershipDecision
 from nodelease.scheduler.leadership.disks import HOLD_DOWN_S, DiskComparison, SyncTotals
@@ -71,6 +72,68 @@ def test_leader_stays_while_its_agents_connect(agents_per_step, expects_resignat
     assert any(resignations) == expects_resignation
 
 
+def find_resignation_time(counts, *, has_stalled_request=False, report_count=80, is_busy=False, **fields):
+    """The leader measures `counts` every 0.25 s. Its rival answers at once, `report_count` times."""
+    decision = LeadershipDecision("a")
+    decision.set_role("leader")
+    for index in range(80):
+        now_s, report_time_s = index / 4, min(index, report_count - 1) / 4
+        rival = ReplicaReport(report_time_s, 100, can_lead=True, answered_times_s={"a": report_time_s})
+        decision.record_reports({"b": replace(rival, **fields)}, now_s)
+        if has_stalled_request:
+            decision.record_stalled_request(now_s)
+        if is_busy:
+            decision.record_cpu_shortage(now_s)
+        decision.record_commit(counts.get("commit_s", 0.0))
+        decision.start_measurement(now_s)
+        decision.finish_measurement(PeerCounts(counts.get("agents", 100), counts.get("service_hosts", 0)))
+        if decision.compare_replicas(now_s):
+            return now_s, decision
+    return None, decision
+
+
+STALLED = {"has_stalled_request": True, "has_sent_data": True}
+
+
+@pytest.mark.parametrize(
+    ("counts", "options", "expected_time_s"),
+    [
+        pytest.param({"agents": 49}, {}, 2.25, id="under_half"),
+        pytest.param({"agents": 50}, {}, None, id="half"),
+        pytest.param({"service_hosts": 1}, {"service_host_count": 2}, None, id="half_of_the_hosts"),
+        pytest.param({"agents": 0}, {"can_lead": False}, None, id="unready_rival"),
+        pytest.param({"agents": 0}, {"has_resigned": True}, 10.25, id="hold_down"),
+        pytest.param({"agents": 0}, {"report_count": 8}, None, id="dead_rival"),
+        pytest.param({"agents": 0}, {"answered_times_s": {"a": 1e6}}, None, id="answer_before_a_reboot"),
+        pytest.param({"agents": 25}, STALLED, 0.25, id="request"),
+        pytest.param({"agents": 26}, STALLED, 2.25, id="request_and_over_a_quarter"),
+        pytest.param({"agents": 0}, STALLED | {"has_sent_data": False}, 2.25, id="request_and_keepalive"),
+        pytest.param({"agents": 0}, STALLED | {"has_resigned": True}, 0.25, id="request_and_hold_down"),
+        pytest.param({"commit_s": 0.5}, {"max_commit_s": 0.1}, 2.25, id="slow_commits"),
+        pytest.param({"commit_s": 0.5}, {"max_commit_s": 0.2}, None, id="all_commits_slow"),
+        pytest.param({"commit_s": 0.2}, {}, None, id="harmless_commits"),
+        pytest.param({"commit_s": 0.5}, {"is_busy": True}, None, id="busy"),
+    ],
+)
+def test_time_of_resignation(counts, options, expected_time_s):
+    assert find_resignation_time(counts, **options)[0] == expected_time_s
+
+
+def test_report_of_a_dead_replica_expires():
+    _, decision = find_resignation_time({"agents": 0}, report_count=8)
+    assert (decision.faults, decision.needs_answers(20)) == ([], False)
+
+
+def test_report_that_was_stored_before_the_start_is_ignored():
+    decision = LeadershipDecision("a")
+    decision.set_role("leader")
+    decision.record_reports({"b": ReplicaReport(0, 100, can_lead=True)}, 0)
+    decision.start_measurement(0)
+    decision.finish_measurement(PeerCounts(0, 0))
+    decision.compare_replicas(0)
+    assert not decision.needs_answers(0)
+
+
 def compare_disks(samples):
     """Each sample has the duration of one sync of the members a, b and c, or None if none has completed."""
     comparison, totals = DiskComparison(), dict.fromkeys("abc", SyncTotals(0, 0))
@@ -90,6 +153,8 @@ def compare_disks(samples):
         (4 * [(0.4, 0.002, 0.001)], "c"),
         (4 * [(0.4, 0.001, 0.4)], "b"),
         (4 * [(1.0, 0.001, 0.002), (None, 0.001, 0.002)], "b"),
+        ([(0.4, 0.002, 0.001), *4 * [(0.4, 0.002, None)]], "b"),
+        ([(0.4, 0.4, 0.001), *4 * [(0.4, 0.3, None)]], None),
         (9 * [(0.001, 0.4, 0.001)], None),
         (9 * [(0.4, 0.2, 0.15)], None),
         (9 * [(0.04, 0.001, 0.001)], None),
@@ -100,6 +165,8 @@ def compare_disks(samples):
         "slow",
         "two_slow",
         "longer_than_a_sample",
+        "hung_disk",
+        "hung_and_slow_disk",
         "follower",
         "all_slow",
         "harmless",

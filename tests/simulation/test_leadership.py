@@ -71,10 +71,10 @@ class GrayCluster(Cluster):
                 network.blocked_routes[other, name] += count
                 network.blocked_routes[name, other] += count * (fault != "deaf_to_nodes")
 
-    def request_urgent(self):
+    def request_urgent(self, request_id="scan", node_count=3):
         leader = self.get_leader().leader
         spec = UrgentSpec(
-            id="scan", nodes=3, deadline_s=5, walltime_s=60, command=Command(("scan", "50", "0"))
+            id=request_id, nodes=node_count, deadline_s=5, walltime_s=60, command=Command(("scan", "50", "0"))
         )
         leader.scheduler.request_urgent(spec, Principal("user", "admin"), leader.clock.read_time_s())
         leader.request_step()
@@ -137,10 +137,16 @@ def test_slow_agents_depose_no_leader(cluster, paused_count, duration_s):
 
 
 @pytest.mark.parametrize("fault", ["cut_from_nodes", "deaf_to_nodes"])
-def test_request_at_a_cut_off_leader_is_granted_within_a_second(cluster, fault):
-    cluster.set_fault(fault, cluster.leader_names[0])
+@pytest.mark.parametrize(("is_after_proofs", "resignation_s"), [(False, 0.4), (True, 0.55)])
+def test_leader_that_is_cut_off_during_a_request_resigns(cluster, fault, is_after_proofs, resignation_s):
+    leader, loop = cluster.get_leader().leader, cluster.site.loop
     cluster.request_urgent()
-    cluster.advance_time(1)
+    while is_after_proofs and leader.scheduler.get_run("urgent", "scan").record.state != "running":
+        loop.run_until(loop.now_s + 0.0001)
+    cluster.set_fault(fault, cluster.leader_names[0])
+    cluster.advance_time(resignation_s)
+    assert not leader.has_authority
+    cluster.advance_time(0.3)
     assert len(cluster.leader_names) == 2
     assert cluster.get_leader().leader.scheduler.get_run("urgent", "scan").record.state == "running"
 
@@ -198,6 +204,20 @@ def test_fault_that_follows_the_leader_moves_it_rarely(cluster):
         cluster.set_fault("broken_http", cluster.leader_names[-1])
         cluster.advance_time(0.5)
     assert 3 <= len(cluster.leader_names) <= 8
+
+
+@pytest.mark.parametrize("has_request", [False, True])
+def test_hold_down_blocks_no_later_fault(cluster, has_request):
+    """From the third fault on, every successor has resigned within the hold-down."""
+    for term_count in range(2, 6):
+        name = cluster.leader_names[-1]
+        cluster.set_fault("cut_from_nodes", name)
+        if has_request:
+            cluster.request_urgent(f"scan{term_count}", node_count=1)
+        cluster.advance_time(1 if has_request else FAILOVER_S + 8 * (term_count > 3))
+        assert len(cluster.leader_names) == term_count
+        cluster.set_fault("cut_from_nodes", name, -1)
+        cluster.advance_time(6)
 
 
 def test_short_faults_depose_no_leader(cluster):

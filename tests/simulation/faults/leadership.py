@@ -9,7 +9,7 @@ from nodelease.scheduler.service.leadership_monitor import CALL_INTERVAL_S, CALL
 from nodelease.scheduler.service.peers import Peers
 from nodelease.store.replica_reports import CALL_TIMEOUT_S as STORE_TIMEOUT_S
 from nodelease.transport.tls import Identity
-from tests.simulation.faults.event_loop import Process
+from tests.simulation.faults.event_loop import Future, Process
 from tests.simulation.faults.site import Site
 
 
@@ -18,15 +18,22 @@ class SimulatedLeadership(LeadershipDriver):
         super().__init__(process.name, peers, process.machine.read_clock_s)
         self.is_campaigning = False
         self._site, self._process, self._clock = site, process, clock
+        self._is_step_due: Future[None] = Future()
         process.start_task(self.run_steps())
         self._call_replicas()
 
     def _can_lead(self) -> bool:
         return self.is_campaigning and self._clock.is_verified
 
-    async def _sleep(self, duration_s: float) -> None:
-        duration_s = max(duration_s, self._site.min_leadership_step_s)
-        await self._process.sleep(self._process.machine.get_delay_s(self._read_clock_s() + duration_s))
+    async def _wait_for_request(self, timeout_s: float) -> None:
+        end_s = self._read_clock_s() + max(timeout_s, self._site.min_leadership_step_s)
+        delay_s = self._process.machine.get_delay_s(end_s)
+        self._process.call_later(delay_s, partial(self._is_step_due.resolve, None))
+        await self._is_step_due
+        self._is_step_due = Future()
+
+    def _request_step(self) -> None:
+        self._process.call_later(0, partial(self._is_step_due.resolve, None))
 
     async def _read_reports(self) -> dict[str, ReplicaReport]:
         return await self._site.store.call(self._process, self._site.store.replica_reports.copy)

@@ -22,6 +22,7 @@ class DiskComparison:
         self.latencies_s: dict[str, float] = {}  # The mean of each member's latest syncs.
         self._totals: Mapping[str, SyncTotals] = {}
         self._slow_counts: dict[str, int] = {}
+        self._fast_names: list[str] = []  # With a sync in the latest sample: a hung disk keeps its latency.
         self._moved_at_s = -math.inf
 
     def record_totals(self, totals: Mapping[str, SyncTotals]) -> None:
@@ -40,6 +41,7 @@ class DiskComparison:
             for name, latency_s in self.latencies_s.items()
             if latency_s > limit_s
         }
+        self._fast_names = [name for name in new_latencies_s if name not in self._slow_counts]
 
     def list_slow_members(self) -> list[str]:
         return [name for name, count in self._slow_counts.items() if count >= CONFIRMATION_SAMPLE_COUNT]
@@ -48,7 +50,7 @@ class DiskComparison:
         """Return the member to which Raft's leadership should move from `leader_name`, if any."""
         if leader_name not in self.list_slow_members() or now_s < self._moved_at_s + HOLD_DOWN_S:
             return None
-        return min(self.latencies_s, key=self.latencies_s.__getitem__)
+        return min(self._fast_names, key=self.latencies_s.__getitem__, default=None)
 
     def record_move(self, now_s: float) -> None:
         self._moved_at_s = now_s

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.leadership.decision import LeadershipDecision
 from nodelease.scheduler.leadership.reports import ReplicaReport
-from nodelease.scheduler.service.peer_survey import SURVEY_DURATION_S, PeerSurvey
+from nodelease.scheduler.service.peer_survey import PeerSurvey
 from nodelease.scheduler.service.peers import Peers
 
 POLL_INTERVAL_S = 0.1
@@ -22,13 +22,18 @@ class LeadershipDriver(ABC):
         self._peers, self._read_clock_s = peers, read_clock_s
         self._survey = PeerSurvey(peers)
         self._survey_end_s, self._read_at_s = math.inf, -math.inf
+        peers.on_isolation_check = self._handle_isolation_check
 
     @abstractmethod
     def _can_lead(self) -> bool:
         """Return whether this follower could start a term now."""
 
     @abstractmethod
-    async def _sleep(self, duration_s: float) -> None: ...
+    async def _wait_for_request(self, timeout_s: float) -> None:
+        """Return after `timeout_s`, or once `_request_step` has been called since the previous return."""
+
+    @abstractmethod
+    def _request_step(self) -> None: ...
 
     @abstractmethod
     async def _read_reports(self) -> dict[str, ReplicaReport]:
@@ -44,18 +49,36 @@ class LeadershipDriver(ABC):
                 await self._run_step()
             now_s = self._read_clock_s()
             interval_s = FAST_POLL_INTERVAL_S if self.decision.needs_answers(now_s) else POLL_INTERVAL_S
-            await self._sleep(max(0.0, min(interval_s, self._survey_end_s - now_s)))
+            await self._wait_for_request(max(0.0, min(interval_s, self._survey_end_s - now_s)))
+
+    def _handle_isolation_check(self) -> None:
+        if not self.decision.needs_answers(self._read_clock_s()):  # Otherwise the interval is short already.
+            self._request_step()
 
     async def _run_step(self) -> None:
         decision, now_s = self.decision, self._read_clock_s()
         if now_s >= self._survey_end_s:
             self._survey_end_s = math.inf
             decision.finish_measurement(self._survey.count_peers())
-        is_read_due = now_s >= self._read_at_s + LEADER_READ_INTERVAL_S
-        if self._peers.leader is None or is_read_due or decision.needs_answers(now_s):
+        if is_leader := self._peers.leader is not None:  # A stalled request must not wait for the read.
+            self._apply_decision(now_s)
+        if (
+            not is_leader
+            or now_s >= self._read_at_s + LEADER_READ_INTERVAL_S
+            or decision.needs_answers(now_s)
+        ):
             reports = await self._read_reports()
             now_s = self._read_at_s = self._read_clock_s()
             decision.record_reports(reports, now_s)
+            self._apply_decision(now_s)
+        if decision.has_news:
+            try:
+                await self._write_report(decision.take_report(now_s))
+            finally:
+                decision.record_commit(self._read_clock_s() - now_s)
+
+    def _apply_decision(self, now_s: float) -> None:
+        decision = self.decision
         if (leader := self._peers.leader) is not None and leader.has_authority:
             decision.set_role("leader")
             if leader.scheduler.ledger.isolation_check is not None:
@@ -65,10 +88,5 @@ class LeadershipDriver(ABC):
         if (resignation := decision.compare_replicas(now_s)) and leader is not None:
             leader.resign(resignation.cause, resignation.successor)
         if method := decision.start_measurement(now_s):
-            self._survey.send_probes(now_s, is_keepalive=method == "keepalive")
-            self._survey_end_s = self._read_clock_s() + SURVEY_DURATION_S
-        if decision.has_news:
-            try:
-                await self._write_report(decision.take_report(now_s))
-            finally:
-                decision.record_commit(self._read_clock_s() - now_s)
+            duration_s = self._survey.send_probes(now_s, is_keepalive=method == "keepalive")
+            self._survey_end_s = self._read_clock_s() + duration_s

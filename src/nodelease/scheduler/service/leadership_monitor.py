@@ -47,6 +47,7 @@ class LeadershipMonitor(LeadershipDriver):
         self._others = [replica for replica in config.scheduler if replica.name != name]
         self._authority_path = Path(config.tls_directory, "ca.pem")
         self._delay_count = 0  # Of this event loop.
+        self._is_step_due = asyncio.Event()
 
     async def run(self) -> None:
         if not self._others:
@@ -61,8 +62,14 @@ class LeadershipMonitor(LeadershipDriver):
     def _can_lead(self) -> bool:
         return self._is_ready()
 
-    async def _sleep(self, duration_s: float) -> None:
-        await asyncio.sleep(duration_s)
+    async def _wait_for_request(self, timeout_s: float) -> None:
+        timer = asyncio.get_running_loop().call_later(timeout_s, self._request_step)
+        await self._is_step_due.wait()
+        self._is_step_due.clear()
+        timer.cancel()
+
+    def _request_step(self) -> None:
+        self._is_step_due.set()
 
     async def _read_reports(self) -> dict[str, ReplicaReport]:
         values, reports = await fetch_reports(self._client), {}

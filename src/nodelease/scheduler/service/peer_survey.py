@@ -17,21 +17,30 @@ SAMPLE_AGENT_COUNT = 16
 MIN_KEPT_SAMPLE_AGENT_COUNT = 2000  # Hashing 100,000 names takes 25 ms.
 SAMPLE_LIFETIME_S = 60.0
 ACK_TIMEOUT_S = 0.25  # It covers a retransmission.
-SURVEY_DURATION_S = ACK_TIMEOUT_S + 0.02  # A gateway forwards its results.
+FIRST_ANSWER_ACK_TIMEOUT_S = 0.08  # It covers a delayed acknowledgement.
+FORWARDING_DELAY_S = 0.02  # Of a gateway's results.
 IGNORED_MESSAGE = LeaderAnnouncement(term=-1)
 
 
 class PeerSurvey:
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
+        self._has_sent_data = False  # In the latest survey.
         self._sample: list[str] = []
         self._sampled_at_s = -math.inf
         self._agents: list[PeerConnection] = []  # Those that were probed, as are the next.
         self._service_hosts: list[PeerConnection] = []
 
-    def send_probes(self, now_s: float, *, is_keepalive: bool) -> None:
-        """Call `count_peers` after `SURVEY_DURATION_S`. A service host always gets a keepalive."""
+    def send_probes(self, now_s: float, *, is_keepalive: bool) -> float:
+        """Return the delay in seconds until `count_peers`. A service host always gets a keepalive.
+
+        A follower's first answer to a stalled request has a short timeout, so that it arrives before the
+        leader's own survey ends. A count that is too low only delays the failover until the next answer.
+        """
         peers = self._peers
+        is_first_answer = peers.leader is None and not is_keepalive and not self._has_sent_data
+        ack_timeout_s = FIRST_ANSWER_ACK_TIMEOUT_S if is_first_answer else ACK_TIMEOUT_S
+        self._has_sent_data = not is_keepalive
         self._agents, self._service_hosts = self._select_agents(now_s), peers.list_service_hosts()
         peers.survey_nonce -= 1
         peers.unacknowledged_connections.clear()
@@ -41,8 +50,9 @@ class PeerSurvey:
         for connections, uses_keepalive in ((self._agents, is_keepalive), (self._service_hosts, True)):
             for connection in connections:
                 connection.send_probe(
-                    Probe(nonce=peers.survey_nonce, ack_timeout_s=ACK_TIMEOUT_S, is_keepalive=uses_keepalive)
+                    Probe(nonce=peers.survey_nonce, ack_timeout_s=ack_timeout_s, is_keepalive=uses_keepalive)
                 )
+        return ack_timeout_s + FORWARDING_DELAY_S
 
     def count_peers(self) -> PeerCounts:
         peers = self._peers

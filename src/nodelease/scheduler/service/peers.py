@@ -55,6 +55,7 @@ class Peers:
         self.program_answer_handlers: dict[int, Callable[[str, ProgramAnswer], None]] = {}  # By query id.
         self.survey_nonce = 0.0  # Of the latest probes of `PeerSurvey`. Unlike the leader's, it is negative.
         self.unacknowledged_connections: set[PeerConnection] = set()  # Of those probes.
+        self.on_isolation_check: Callable[[], None] = lambda: None  # Called after each step during one.
         self._announced_times_s: OrderedDict[PeerConnection, float] = OrderedDict()  # The oldest first.
         # The agents whose latest announcement had no `peer_clock_s`, because they had not yet reported.
         self._unanchored_agents: OrderedDict[PeerConnection, None] = OrderedDict()
@@ -182,6 +183,8 @@ class Peers:
         if self._leader is None:
             return
         ledger = self._leader.scheduler.ledger
+        if ledger.isolation_check is not None:
+            self.on_isolation_check()
         command_sizes: dict[int, int] = {}  # By `id`, because the ranks of a run share one object.
         for role, name, message in output.messages:
             key: PeerKey | PilotProcess = (role, name)
