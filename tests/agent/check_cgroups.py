@@ -10,13 +10,12 @@ import sys
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
 from nodelease.protocol.attempts import AttemptId, Launch
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command, LeaderAnnouncement
 from nodelease.protocol.node import AgentHello, NodeReport, Probe, RankCommand
-from tests.agent.harness import open_site, wait_until
+from tests.agent.harness import TIMEOUT_S, open_site, wait_until
 from tests.documentation import ROOT
 
 assert os.environ["IS_GUEST"]
@@ -112,13 +111,16 @@ def test_memory_limit_ends_the_whole_task_and_spares_its_neighbor():
     asyncio.run(run_test())
 
 
-async def run_rank(site, epoch, script):
+def create_rank_command(site, epoch, script, **fields):
     command = Command(("sh", "-c", script), str(site.work_directory))
-    rank = RankCommand(
-        command, read_clock_s() + 60, str(site.directory / f"output/{epoch}.log"), node_list="node1"
-    )
+    log_path = site.directory / f"output/runs/job{epoch}/0.log"
+    return RankCommand(command, read_clock_s() + TIMEOUT_S, str(log_path), **fields)
+
+
+async def run_rank(site, epoch, script):
     addresses = {0: f"127.0.0.1:{site.hello.description.launch_port}"}
-    site.send_grant(epoch, queue_id="", rank_command=replace(rank, peer_addresses=addresses))
+    rank = create_rank_command(site, epoch, script, node_list="node1", peer_addresses=addresses)
+    site.send_grant(epoch, queue_id="", rank_command=rank)
     reports = site.scheduler.messages
     return await wait_until(
         lambda: next((each for each in reports if getattr(each, "exit_code", None) is not None), None)
@@ -192,9 +194,7 @@ def test_agent_and_a_task_within_its_limit_survive_when_commands_use_all_memory_
 
             script = "for i in $(seq 100); do nice -n 19 sh -c 'while :; do :; done' & done; "
             script += f"while :; do {format_allocation(3000)}; touch killed; done"
-            command = Command(("sh", "-c", script), str(site.work_directory))
-            rank = RankCommand(command, read_clock_s() + 60, str(site.directory / "output/rank.log"))
-            site.send_grant(3, user=USER, queue_id="", rank_command=rank)
+            site.send_grant(3, user=USER, queue_id="", rank_command=create_rank_command(site, 3, script))
             await site.wait_for_files("killed")
             site.scheduler.messages.clear()
             site.scheduler.send(Probe())

@@ -32,7 +32,7 @@ from nodelease.transport.endpoints import maintain_connection, start_listener
 from nodelease.transport.tls import Identity, create_context
 from tests.waiting import poll_until
 
-TIMEOUT_S = 60
+TIMEOUT_S = 600 if "IS_GUEST" in os.environ else 60  # The guest of test_cgroups.py is emulated.
 QUEUE_ID = "queue1"
 CURRENT_USER = pwd.getpwuid(os.geteuid()).pw_name
 SCHEDULER, AGENT, SERVICE = (

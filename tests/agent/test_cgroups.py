@@ -55,7 +55,8 @@ StandardOutput=tty
     reason=f"needs Debian's linux-image-amd64 and {PROGRAMS}",
 )
 @pytest.mark.release
-@pytest.mark.timeout(1200)
+@pytest.mark.cores(3)  # Two virtual cores, and the thread that serves the files.
+@pytest.mark.timeout(2400)
 def test_cgroups_in_a_guest_kernel(tmp_path):
     kernel_path = KERNEL_PATHS[-1]
     module_directory = kernel_path.parents[1] / "lib/modules" / kernel_path.name.removeprefix("vmlinuz-")
