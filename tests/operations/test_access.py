@@ -29,7 +29,11 @@ from nodelease.config import load_site_config
 from nodelease.local.cluster import LocalCluster
 from nodelease.verify.waiting import wait_until
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to create accounts and switch to them")
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.cores(2),
+    pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to create accounts and switch to them"),
+]
 
 URGENT = {"deadline_s": 60, "walltime_s": 600, "grace_s": 0, "working_directory": "/"}
 # Arguments: the store's host and port, and optionally a client certificate.

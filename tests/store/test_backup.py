@@ -1,5 +1,6 @@
 import asyncio
 import json
+import socket
 from pathlib import Path
 
 import msgspec
@@ -11,8 +12,9 @@ from nodelease.pilot.log.storage import SiteStorage
 from nodelease.pilot.queue.submissions import Conditions, submit_tasks
 from nodelease.pilot.queue.validation import validate_submission
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
-from nodelease.protocol.identifiers import GENERATION_SHIFT
+from nodelease.protocol.identifiers import GENERATION_SHIFT, split_address
 from nodelease.protocol.tasks import Submission
+from nodelease.store import backup
 from nodelease.store.backup import create_site_backup, restore_backup
 from nodelease.store.credentials import find_credentials
 from nodelease.store.election import Election
@@ -266,3 +268,18 @@ async def test_repeated_backup_deletes_only_the_files_of_deleted_queues(single_s
         await client.put("queues/p-a/log/1", b"\x04")
         await create_site_backup(config, client, tmp_path / "store.db")
     assert [path.name for path in (tmp_path / "store.db.archive").iterdir()] == ["p-a.segment1.1"]
+
+
+def test_no_other_program_can_take_the_ports_of_a_restore(start_store, tmp_path, monkeypatch):
+    store, backup_path = start_store(), tmp_path / "store.db"
+    assert store.run_command("backup", backup_path, "--config", store.config_path).returncode == 0
+
+    def bind_staging_ports(_config, member, *_, **__):
+        for address in (member.address, member.peer_address):
+            with socket.socket() as other_socket, pytest.raises(OSError, match="already in use"):
+                other_socket.bind(split_address(address))
+        raise InterruptedError
+
+    monkeypatch.setattr(backup, "create_etcd_command", bind_staging_ports)
+    with pytest.raises(InterruptedError):
+        asyncio.run(restore_backup(store.config, store.names[0], backup_path, tmp_path / "data", 1))

@@ -156,12 +156,15 @@ async def restore_backup(
     revocations = _read_revocations(config)
     digest = _compute_restore_digest(config, source, revocations)
     record_path = get_record_path(config.output_directory, generation, digest)
-    with lock_data_directory(data_directory), tempfile.TemporaryDirectory(dir=data_directory) as temporary:
+    with (
+        lock_data_directory(data_directory),
+        tempfile.TemporaryDirectory(dir=data_directory) as temporary,
+        _reserve_staging_member(member) as staging_member,
+    ):
         if (data_directory / "member").exists():
             raise InvalidInputError(
                 f"data_directory={data_directory} contains store data; move it away first"
             )
-        staging_member = _create_staging_member(member)
         staging_urls = {name: get_peer_url(staging_member)}
         staging_directory, staged_path = Path(temporary, "staging"), Path(temporary, "staged.db")
         flags = create_membership_flags(staging_member, staging_directory, staging_urls)
@@ -274,18 +277,23 @@ async def _read_source_generation(client: StoreClient, process: subprocess.Popen
     return decode_generation(read.result())
 
 
-def _create_staging_member(member: StoreMember) -> StoreMember:
-    """Return `member` on unused ports, where no daemon connects to it."""
-    try:
-        family, host, _ = resolve_address(member.address)
-        with (
-            socket.create_server((host, 0), family=family) as client_socket,
-            socket.create_server((host, 0), family=family) as peer_socket,
-        ):
-            ports = client_socket.getsockname()[1], peer_socket.getsockname()[1]
-    except OSError as error:
-        raise InvalidInputError(f"run this on the machine with address={member.address}: {error}") from None
-    return StoreMember(member.name, *(f"{member.address.rpartition(':')[0]}:{port}" for port in ports))
+@contextlib.contextmanager
+def _reserve_staging_member(member: StoreMember) -> Iterator[StoreMember]:
+    """Yield `member` on unused ports, where no daemon connects to it."""
+    with contextlib.ExitStack() as reservations:
+        addresses = []
+        try:
+            family, host, _ = resolve_address(member.address)
+            for _ in range(2):
+                reservation = reservations.enter_context(socket.socket(family))
+                reservation.bind((host, 0))
+                reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # For etcd's listener.
+                addresses.append(f"{member.address.rpartition(':')[0]}:{reservation.getsockname()[1]}")
+        except OSError as error:
+            raise InvalidInputError(
+                f"run this on the machine with address={member.address}: {error}"
+            ) from None
+        yield StoreMember(member.name, *addresses)
 
 
 def _unpack_snapshot(snapshot_path: Path, flags: list[str]) -> None:
