@@ -134,7 +134,8 @@ def test_promises_of_order_hold_under_concurrent_faults(run_mixed_load):
 
     print(coverage := mixed_load.count_coverage(record, cluster.state_directory / "archive"))
     assert not checks.report_violations(record, {name: checks.CHECKS[name] for name in UNTIMED_CHECKS})
-    assert all(coverage[name] for name in ("tasks", "signalled_attempts", "granted", "function_calls"))
+    for name in ("tasks", "signalled_attempts", "granted", "function_calls", "delayed_resize_calls"):
+        assert coverage.get(name), name
 
 
 @pytest.fixture

@@ -23,12 +23,12 @@ class DelayingTransport(BlockingTransport):
         self.held_requests = []  # (verb, address, target, body)
         self._generator = generator
 
-    async def send_request(self, address, method, target, body, deadline_s):
+    async def send_request(self, address, method, target, body, *timeouts):
         verb = target.partition("?")[0].rpartition("/")[2]
         if verb in ORDERED_VERBS and self._generator.random() < 0.4:
             self.held_requests.append((verb, address, target, body))
             raise TimeoutError
-        return await super().send_request(address, method, target, body, deadline_s)
+        return await super().send_request(address, method, target, body, *timeouts)
 
 
 def _undo_ordered_calls(client, index):
@@ -61,7 +61,8 @@ def send_delayed_calls(config_path, record, generator, is_finished):
     config = load_client_config(config_path)
     transport, network = DelayingTransport(config, generator), BlockingTransport(config)
     client = Client(config_path, timeout_s=OUTAGE_TIMEOUT_S)  # An `unavailable` call promises no order.
-    client._methods._session.transport = transport
+    session = client._methods._session
+    session.transport = session._leader_watch._transport = transport
     client.start_pilot(PILOT, 1, max_nodes=1, notice_s=0)
     for index in itertools.count():
         if is_finished.wait(generator.uniform(0.5, 2.0)):
