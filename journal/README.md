@@ -110,8 +110,9 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
 
 ## Tests
 
+- [One queue of tests, each on cores of its own](test-runner.md)
 - [The time of `make test` on 2 cores](test-time.md)
-- [Reproduction scripts became tests, and the draw of reverted fixes](reproductions-to-tests.md)
+- [Reproduction scripts became tests](reproductions-to-tests.md)
 - [Testing and merging the benchmarks, and observing the storm](benchmark-tests.md)
 - [The probe and the gate](probe-and-gate.md)
 - [The promise check](promise-check.md)

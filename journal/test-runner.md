@@ -1,0 +1,49 @@
+# One queue of tests, each on cores of its own
+
+## Problem
+
+CI took 35 to 40 minutes and refused three of five submissions. Six targets ran in sequence from four environments. Workers
+were counted, but their processes were not, so assertions on wall time measured the other tests. A script without a verdict ran
+up to three times, and a third of the expected failures accepted any exception. The promise check, the peers and Slurm ran only
+by hand.
+
+At 0.5.0, on a busy machine of 32 cores, the 2,989 tests took 5,900 s of the workers' time and the 486 scripts 13,700 s. In that
+run the repetition hid a race in the clean-up of one script.
+
+## Options
+
+| Option | Numbers | Verdict |
+| --- | --- | --- |
+| Fewer workers, and the mark `exclusive` | Each earlier remedy of this kind made CI longer | Removed |
+| 16 workers with two fixed cores each | 19,600 s of work over 16 workers is 20 minutes, before the peers and the installation. A test of 64 nodes gets as much as a unit test | Not built |
+| A scheduler for pytest-xdist that knows each test's cores | The controller gets only test ids, not marks | Not built |
+| One worker for each core, and a file lock for each core | Before most scripts had moved, 3,709 tests took 17.4 minutes and 23,900 core-seconds, beside other work at load averages of 100 to 210 | Chosen |
+| A checked-in file of durations for the order | It would change with every test | Not built: the widest tests start first, then those with the mark `slow`, and thousands of short ones fill the tail |
+
+Tests of the whole machine run last. At the front they would wait for the longest test that another worker has already begun,
+while every other core idles.
+
+An environment inside the checkout cannot serve tests that switch accounts, because the checkout may be private. `.ci/run`
+copies the work tree to a public directory instead of installing the wheel there, so that CI and a developer run the same editable
+installation. One test installs the wheel. One environment costs pytest 9, which Parsl's own tests do not load.
+
+## What the first runs found
+
+Ten tests failed in the loaded run above. The first guess was load for all of them, and it was right for at most five.
+
+| Cause | Tests |
+| --- | --- |
+| A wrong answer of the product | `usage` omitted a notice until its end was recorded |
+| A test that a new contract had outdated | The logins (a repeated option), a planted bug that no longer took effect, a peak memory |
+| A seed that CI had never run | 816 of the oracle, which 0.5.0 fails too |
+| The host's speed | The program check's 0.25 s, a set-up of 8 s, the emulated guest, and probably two scripts on one core |
+
+The promise check in CI keeps the load and the concurrent faults, but has 12 control faults and only the checks of order. Its
+coverage assertion matters: after the client's retries were redesigned, the user who delays calls no longer delayed any to the
+leader, and only the count of delayed calls showed it.
+
+## Still dependent on the host's speed
+
+These have limits of a few seconds for real processes: `test_urgent_answer`, `test_silent_nodes_get_substitutes`,
+`test_refusal`, `test_token_revocations`, `test_worker_exit`, the beamline's trigger, and the set-up of one test in
+`test_starvation`. None failed in the loaded run.
