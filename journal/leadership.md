@@ -54,7 +54,7 @@ average of 50 to 90; stolen time was not recorded. In the starved run, three sim
 | Only one replica is reachable | 4.8 s | 3 | 6.6 s | |
 | MTU of 1,500 bytes | 4.1 s | 0 | 8.7 s | 3.8 to 4.8 s |
 | Expired certificate | 4.3 s | 1 | 4.8 s | |
-| Cut from the nodes, with a request | 1.5 s | 0 | 2.8 s | 0.5 to 0.7 s |
+| Cut from the nodes, with a request | 1.5 s | 0 | 2.8 s | 0.4 to 0.55 s |
 | Cut from the nodes, idle | | | | 3.0 to 4.1 s |
 | Cut from the service hosts | Requests are unaffected | 0 | | 2.9 to 4.0 s |
 | Raft leader's fsync of 0.3 s | 3.2 s | 0 | 4.0 s | |
@@ -64,8 +64,43 @@ average of 50 to 90; stolen time was not recorded. In the starved run, three sim
 
 ## Costs
 
-- A leader that is cut off during a request used to resign after about 0.35 s. Asking a follower first takes 0.2 to 0.4 s more.
+- A leader that is cut off during a request resigns after 0.39 s; see the review below.
 - A slow link to the store misses the target of 5 s, because it delays the reports too.
-- Each replica makes one commit, two TLS handshakes and up to ten reads more in a second.
+- Each replica makes one commit, two TLS handshakes and up to ten reads more in a second. Idle, with 3 replicas and 4 nodes, a
+  scheduler uses 10 to 13% of a core instead of 0.5.0's 7 to 8.5%, and the store's members together about 30% instead of 25%. Both
+  releases ran at once on 2 cores of a host with a load average above 100, so these figures are inflated, and they include all other
+  changes since 0.5.0. A watch could replace the followers' reads; it was not tried.
+- The store does not grow: after 7 idle minutes it used 192 KB, as after the first minute (0.5.0: 152 KB).
 - With production intervals the decision doubled the events of a simulator seed (244,000 instead of 119,000 for six seeds). The random
   seeds therefore step it every 0.5 s (161,000), and `tests/simulation/test_leadership.py` uses the production intervals.
+
+## Review
+
+**Resignation during a request.** Release 0.5.0 resigned after about 0.35 s, and its tests demand 0.4 s, or 0.55 s for a cut after
+the proofs. The first version of this design added two polls and a follower's survey. Simulated, with 2 to 18 ms for a store call:
+
+| Version | Until the resignation | Runs |
+| --- | --- | --- |
+| First | 0.455 to 0.6 s | 24 |
+| The isolation check wakes the decision, and a follower's first answer waits 0.08 s instead of 0.25 s | 0.39 to 0.415 s | 24 |
+| The leader also decides before it reads the reports | 0.385 to 0.405 s | 60 |
+
+The tests have the former bounds again, with little margin: 2 of those 60 runs exceed 0.4 s. A follower's short timeout is safe,
+because a count that is too low deposes nobody. The leader's own timeout still covers a retransmission. The real first grant after
+a cut came at 1.0 s, with and without gateways (one run each).
+
+**Two bugs.**
+
+- A survey discarded failures that arrived over 20 ms late, and counted those agents as reached. A cut-off leader with busy gateways
+  therefore stayed until its connections timed out. A late failure now counts in the next survey.
+- A member whose disk hangs completes no sync, so it kept its former latency and was selected as Raft's next leader. A successor
+  must now have completed a sync in the latest sample.
+
+**No false failover** occurred on real clusters of 3 nodes, one run each, under a load average above 100: with 10% or 25% of the packets
+of nodes, service hosts and HTTP calls lost for 60 s, or with 900 TLS handshakes a second at the leader for 20 s. In the simulator,
+one replica never resigned, two changed the leader once for each fault of the leader, and a fault of both deposed none.
+
+**Planted faults.** The tests missed 14 of 21, among them the expiry of reports, an unready successor and a hold-down of 60 s.
+Each now has a test that detects it.
+
+**A lost property.** Release 0.5.0 kept a leader that clients called although its followers could not. It is now replaced once.

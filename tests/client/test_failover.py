@@ -338,12 +338,16 @@ def test_ordinary_call_leaves_a_silent_leader_once_a_follower_knows_another(mock
     assert client.list_nodes() == []
 
 
-@pytest.mark.parametrize("failure", ["refusal", "reset", "certificate"])
+@pytest.mark.parametrize(
+    "failure", ["refusal", "reset", "certificate", pytest.param("lost_response", marks=pytest.mark.slow)]
+)
 def test_follower_is_asked_for_a_relay_after_any_failure(mock_api, create_client, failure):
     direct_calls = []
 
     async def reset_connection(request):
         direct_calls.append(request.path)
+        if failure == "lost_response":
+            await asyncio.Event().wait()
         request.transport.abort()
         return web.Response()
 
@@ -358,8 +362,8 @@ def test_follower_is_asked_for_a_relay_after_any_failure(mock_api, create_client
     elif failure == "certificate":  # It does not have this name for the same address.
         leader = leader.replace("127.0.0.1", "localhost")
     follower = mock_api.start_server(web.get("/v1/nodes", relay_or_redirect))
-    assert create_client(leader, follower).list_nodes() == []
-    assert bool(direct_calls) == (failure == "reset")
+    assert create_client(leader, follower, timeout_s=30).list_nodes() == []
+    assert bool(direct_calls) == (failure in ("reset", "lost_response"))
 
 
 @pytest.mark.parametrize("failure", ["dead", "frozen", "pending"])

@@ -44,6 +44,7 @@ FAULTS = {
     ),
     "cut_from_service_hosts": ("ip saddr {leader} ip daddr {{ {services} }} drop", "reaches 0 service hosts"),
     "cut_from_nodes": ("ip saddr {{ {nodes} }} ip daddr {leader} drop", "reaches 0 agents"),
+    "cut_gateways": ("ip saddr {{ {nodes} }} ip daddr {leader} drop", "reaches 0 agents"),
     "expired_certificate": ("", FAILED_CALL + "certificate has expired"),
     "slow_disk": ("", "store member store1 has a slow disk"),
     "rejected_client": ("ip saddr {client} ip daddr {leader} reject", None),
@@ -151,7 +152,8 @@ def test_service_returns_under_a_gray_fault(start_routed_cluster, tmp_path, monk
             shorten_first_certificate(monkeypatch)
         elif fault == "slow_disk":
             file_system = stack.enter_context(mount_slow_file_system(tmp_path / "disk"))
-        cluster = start_routed_cluster(NODE_COUNT, 1, replicas=3)
+        gateway = {"process_count": 2} if fault == "cut_gateways" else None
+        cluster = start_routed_cluster(NODE_COUNT, 1, replicas=3, gateway=gateway)
         client = stack.enter_context(Client(cluster.client_config_path))
         time.sleep(3)  # The replicas exchange their first reports.
         if fault == "expired_certificate":

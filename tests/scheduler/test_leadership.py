@@ -119,6 +119,17 @@ def test_time_of_resignation(counts, options, expected_time_s):
     assert find_resignation_time(counts, **options)[0] == expected_time_s
 
 
+def test_short_faults_of_different_parts_are_not_added():
+    decision = LeadershipDecision("a")
+    decision.set_role("leader")
+    for now_s in range(10):
+        rival = ReplicaReport(now_s, 10, 2, can_lead=True, answered_times_s={"a": now_s})
+        decision.record_reports({"b": rival}, now_s)
+        decision.start_measurement(now_s)
+        decision.finish_measurement(PeerCounts(0, 2) if now_s % 2 else PeerCounts(10, 0))
+        assert decision.compare_replicas(now_s) is None
+
+
 def test_report_of_a_dead_replica_expires():
     _, decision = find_resignation_time({"agents": 0}, report_count=8)
     assert (decision.faults, decision.needs_answers(20)) == ([], False)
@@ -185,6 +196,12 @@ def test_raft_leadership_moves_once_in_a_hold_down():
         None,
         "c",
     ]
+
+
+def test_restart_clears_a_slow_disk():
+    comparison = compare_disks(4 * [(0.4, 0.001, 0.001)])
+    comparison.record_totals({"a": SyncTotals(0.001, 1), "b": SyncTotals(0.005, 5)})
+    assert comparison.list_slow_members() == []
 
 
 def test_restarted_or_silent_member_is_neither_slow_nor_a_successor():

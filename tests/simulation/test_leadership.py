@@ -220,6 +220,14 @@ def test_hold_down_blocks_no_later_fault(cluster, has_request):
         cluster.advance_time(6)
 
 
+def test_leader_resigns_although_the_results_of_its_probes_are_late(cluster, monkeypatch):
+    """As if they came from a gateway that is short of CPU time."""
+    monkeypatch.setattr("nodelease.scheduler.service.peer_survey.FORWARDING_DELAY_S", -0.05)
+    cluster.set_fault("cut_from_nodes", cluster.leader_names[0])
+    cluster.advance_time(FAILOVER_S + 1)  # They count in the next measurement.
+    assert len(cluster.leader_names) == 2
+
+
 def test_short_faults_depose_no_leader(cluster):
     for fault in [*PARTS, *PARTS]:
         cluster.set_fault(fault, cluster.leader_names[0])

@@ -19,6 +19,7 @@ SAMPLE_LIFETIME_S = 60.0
 ACK_TIMEOUT_S = 0.25  # It covers a retransmission.
 FIRST_ANSWER_ACK_TIMEOUT_S = 0.08  # It covers a delayed acknowledgement.
 FORWARDING_DELAY_S = 0.02  # Of a gateway's results.
+NONCE = -1.0  # Unlike the leader's nonces, it is negative.
 IGNORED_MESSAGE = LeaderAnnouncement(term=-1)
 
 
@@ -42,26 +43,24 @@ class PeerSurvey:
         ack_timeout_s = FIRST_ANSWER_ACK_TIMEOUT_S if is_first_answer else ACK_TIMEOUT_S
         self._has_sent_data = not is_keepalive
         self._agents, self._service_hosts = self._select_agents(now_s), peers.list_service_hosts()
-        peers.survey_nonce -= 1
-        peers.unacknowledged_connections.clear()
         if peers.leader is not None:  # A host that only sends to it is never silent, so it gets no keepalive.
             for host in self._service_hosts:
                 host.send(IGNORED_MESSAGE)
         for connections, uses_keepalive in ((self._agents, is_keepalive), (self._service_hosts, True)):
             for connection in connections:
                 connection.send_probe(
-                    Probe(nonce=peers.survey_nonce, ack_timeout_s=ack_timeout_s, is_keepalive=uses_keepalive)
+                    Probe(nonce=NONCE, ack_timeout_s=ack_timeout_s, is_keepalive=uses_keepalive)
                 )
         return ack_timeout_s + FORWARDING_DELAY_S
 
     def count_peers(self) -> PeerCounts:
+        """A failure that is reported too late, as by a busy gateway, counts in the next survey."""
         peers = self._peers
+        failed, peers.unacknowledged_connections = peers.unacknowledged_connections, set()
         agents = [agent for agent in self._agents if peers.get_agent(agent.peer.name) is agent]
-        reached_fraction = len(set(agents) - peers.unacknowledged_connections) / max(1, len(agents))
+        reached_fraction = len(set(agents) - failed) / max(1, len(agents))
         hosts = set(self._service_hosts).intersection(peers.list_service_hosts())
-        return PeerCounts(
-            round(reached_fraction * len(peers.agent_names)), len(hosts - peers.unacknowledged_connections)
-        )
+        return PeerCounts(round(reached_fraction * len(peers.agent_names)), len(hosts - failed))
 
     def _select_agents(self, now_s: float) -> list[PeerConnection]:
         """Each replica selects the same agents, so that a fault of many nodes looks alike to all."""

@@ -53,8 +53,7 @@ class Peers:
     def __init__(self, clock: ClusterClock) -> None:
         self._clock = clock
         self.program_answer_handlers: dict[int, Callable[[str, ProgramAnswer], None]] = {}  # By query id.
-        self.survey_nonce = 0.0  # Of the latest probes of `PeerSurvey`. Unlike the leader's, it is negative.
-        self.unacknowledged_connections: set[PeerConnection] = set()  # Of those probes.
+        self.unacknowledged_connections: set[PeerConnection] = set()  # Of `PeerSurvey`'s probes.
         self.on_isolation_check: Callable[[], None] = lambda: None  # Called after each step during one.
         self._announced_times_s: OrderedDict[PeerConnection, float] = OrderedDict()  # The oldest first.
         # The agents whose latest announcement had no `peer_clock_s`, because they had not yet reported.
@@ -270,8 +269,7 @@ class Peers:
         elif hello is None or isinstance(message, Hello):
             connection.close()
         elif isinstance(message, ProbeUnacknowledged) and message.nonce < 0:
-            if message.nonce == self.survey_nonce:
-                self.unacknowledged_connections.add(connection)
+            self.unacknowledged_connections.add(connection)
         elif isinstance(message, ProgramAnswer):
             if handle_answer := self.program_answer_handlers.get(message.query_id):
                 handle_answer(connection.peer.name, message)
