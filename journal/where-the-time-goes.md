@@ -83,3 +83,22 @@ tails gone.
 In request 233, one compute machine had 50% steal. The leader logged that 4 agents did not answer, quarantined them, and revoked 5 substitutes. The
 request was granted in 347 ms. Five nodes of that machine, apparently those four and one substitute, lost their tasks without running the command. They ran
 tasks again about 0.4 s after the first send. No task was lost, but slow nodes were taken for dead long before the deadline of 60 s was at risk.
+
+## On one machine, beside release 0.5.0
+
+Did the fixes since 0.5.0 slow the main job? `floor.py --static` and `storm.py --static --count 30` took 300 of 1,000 real agents with 25 pilots, on
+one otherwise idle machine of 32 cores. The versions alternated in this order. Every run passed the gate, granted every request and emptied no
+node for nobody. Times are in ms, and 30 requests give no p99.
+
+| Version | Start latency: p50, max | Regrowth: p50, max | The floor's p50 | Steal, whole run | CPU s, whole run |
+| --- | --- | --- | --- | --- | --- |
+| 0.5.0 (`c6ec67e0`) | 232, 1,559 | 655, 4,182 | 41 | 0.75% | 1,507 |
+| `ffb690db` | 209, 1,631 | 600, 1,554 | 38 | 0.13% | 1,304 |
+| 0.5.0 | 204, 247 | 660, 798 | 40 | 0.17% | 1,331 |
+| `ffb690db` | 256, 1,094 | 721, 1,755 | 38 | 1.43% | 1,406 |
+| 0.5.0 | 213, 277 | 676, 774 | 41 | 0.57% | 1,332 |
+| `ffb690db` | 230, 268 | 692, 776 | 38 | 0.83% | 1,330 |
+
+The median of the medians is 230 ms against 213 ms. That is 8% more, but within the older version's range, and the medians rise with the steal
+in both versions. So these runs show no slowdown, and cannot exclude one of a few percent. A request above 1 s occurred in two runs of the new version and
+in one of the old. Their cause was not traced.
