@@ -29,7 +29,7 @@ installation. One test installs the wheel. One environment costs pytest 9, which
 
 ## What the first runs found
 
-Ten tests failed in the loaded run above. The first guess was load for all of them, and it was right for at most five.
+Ten tests failed in the loaded run above. The load explains at most five.
 
 | Cause | Tests |
 | --- | --- |
