@@ -22,7 +22,7 @@ class DelayingNetwork:
         self._config = load_client_config(cluster.client_config_path)
         self._path_suffix = self._held_request = None
 
-        async def hold_or_send(transport, address, method, target, body, deadline_s):
+        async def hold_or_send(transport, address, method, target, body, *timeouts):
             path, _, query = target.partition("?")
             awaits_term = "call_id=" in query and "term=" not in query and "/tasks" not in path
             if (
@@ -33,7 +33,7 @@ class DelayingNetwork:
             ):
                 self._path_suffix, self._held_request = None, (address, method, target, body)
                 raise TimeoutError
-            return await send_request(transport, address, method, target, body, deadline_s)
+            return await send_request(transport, address, method, target, body, *timeouts)
 
         monkeypatch.setattr(BlockingTransport, "send_request", hold_or_send)
 

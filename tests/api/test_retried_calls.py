@@ -28,8 +28,8 @@ def drop_answer(monkeypatch):
     """Return a function that drops the next success of a path, and calls `actions` before the retry."""
     send_request, pending_actions = BlockingTransport.send_request, {}
 
-    async def send_and_drop(transport, address, method, target, body, deadline_s):
-        response = await send_request(transport, address, method, target, body, deadline_s)
+    async def send_and_drop(transport, address, method, target, body, *timeouts):
+        response = await send_request(transport, address, method, target, body, *timeouts)
         name = target.partition("?")[0].rpartition("/")[2]
         if method == "POST" and response.status == 200 and name in pending_actions:
             for action in pending_actions.pop(name):
