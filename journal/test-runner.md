@@ -60,3 +60,10 @@ It ran at `d973b37f` for 22 minutes, beside other work, without the scripts and 
 | A transfer through an unprivileged bridge repeated 12 tasks, where 10 are allowed | Probably a substitute for a slow victim, a known issue | Open |
 | 1 of 2,000 fresh seeds of the oracle, 452557775 | A feasible request is refused while a node empties, as in seed 816 | A known issue |
 | 2 of 1,500 fresh seeds of the simulator | 396993733: a right restart after a node's death, which the checker rejects because the event names no removed holder. 82398340: a failed rank's node died before its report, and the world got its SIGKILL just after the bound of 2 s | Open. Later changes of timing hide both seeds |
+
+## Two cores
+
+The first `make test` on 2 cores was stopped after 22 minutes, at 41%, with 13 failures. Eight tests gave a node `tmp_path`, which
+is private when `TMPDIR` is `/tmp`; CI's `TMPDIR` had hidden that. Five met four clusters at once and a busy disk, where a commit
+took over a second. A cluster now takes two slots on a small machine too, and about twenty modules moved, unchanged, from `quick`
+to `ci`.

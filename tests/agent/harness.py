@@ -175,7 +175,8 @@ class Site:
 
 
 @contextlib.asynccontextmanager
-async def open_site(agent_user=CURRENT_USER):
+async def open_site(agent_user=CURRENT_USER, shared_path=None):
+    """Commands see `shared_path`, such as `tmp_path`, also if it is inside a private directory."""
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
         site = Site(directory, agent_user, stack)
@@ -190,6 +191,7 @@ async def open_site(agent_user=CURRENT_USER):
             store = [{{name = "unused", address = "127.0.0.1:1", peer_address = "127.0.0.1:2"}}]
             scheduler = [{{name = "s1", address = "{address}", http_address = "127.0.0.1:3"}}]
             """
+            + (f'node = {{shared_paths = ["{shared_path}"]}}\n' if shared_path else "")
         )
         (directory / "output").mkdir()
         write_site_id([directory / "output"])
@@ -203,8 +205,8 @@ async def open_site(agent_user=CURRENT_USER):
 
 
 @contextlib.asynccontextmanager
-async def open_patched_site(prologue):
+async def open_patched_site(prologue, shared_path=None):
     """Yield a site whose agent has run the Python code `prologue` before its start."""
-    async with open_site() as site:
+    async with open_site(shared_path=shared_path) as site:
         await site.start_daemon("-c", prologue + AGENT_SCRIPT, site.directory, CURRENT_USER)
         yield site

@@ -76,7 +76,7 @@ def test_exit_that_outlasts_the_init_keeps_its_result_while_the_node_drains(tmp_
 
     async def run_tasks(file_system):
         (file_system.backing_directory / "file").touch()
-        async with open_patched_site("") as site:
+        async with open_patched_site("", shared_path=tmp_path) as site:
             pilot = await site.grant_to_pilot(1)
             for task_id, statement in (
                 (1, "print('partial', flush=True); time.sleep(600)"),

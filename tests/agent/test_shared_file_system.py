@@ -48,7 +48,7 @@ os.fsync = record_sync
 
 def test_success_needs_a_synced_result_directory_whose_sync_delays_no_handoff(tmp_path):
     async def run_tasks():
-        async with open_site() as site:
+        async with open_site(shared_path=tmp_path) as site:
             script = RECORDED_SYNC_SCRIPT.format(tmp_path) + AGENT_SCRIPT
             await site.start_daemon("-c", script, site.directory, CURRENT_USER)
             pilot = await site.grant_to_pilot(1)
@@ -98,7 +98,7 @@ def test_owner_creates_the_output_directory_if_root_is_squashed():
 
 def test_empty_mount_point_saves_neither_output_nor_a_result(tmp_path):
     async def run_tasks():
-        async with open_site() as site:
+        async with open_site(shared_path=tmp_path) as site:
             await site.start_daemon("-c", AGENT_SCRIPT, site.directory, CURRENT_USER)
             pilot = await site.grant_to_pilot(1)
             (site.directory / "output/.site-id").unlink()
@@ -153,7 +153,7 @@ def test_read_only_result_directory_is_published():
 
 def test_node_opens_stale_directories_before_it_starts_a_task(tmp_path):
     async def run_task():
-        async with open_site() as site:
+        async with open_site(shared_path=tmp_path) as site:
             await site.start_daemon("-c", RECORDED_OPEN_SCRIPT + AGENT_SCRIPT, site.directory, CURRENT_USER)
             pilot = await site.grant_to_pilot(1)
             directories = (str(tmp_path / "missing"), str(tmp_path / "results"))

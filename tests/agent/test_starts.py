@@ -197,7 +197,7 @@ def list_blocked_launches(path):
 @requires_fuse
 def test_hung_starts_delay_no_task_time_limit_cancellation_or_handoff(tmp_path):
     async def run_tasks(file_system):
-        async with open_patched_site(NO_CLOSE_TIMEOUT_SCRIPT) as site:
+        async with open_patched_site(NO_CLOSE_TIMEOUT_SCRIPT, shared_path=tmp_path) as site:
             pilot = await site.grant_to_pilot(1)
             pilot.launch(1, "trap 'echo handled; exit' TERM; touch started; sleep 600 & wait")
             await site.wait_for_files("started")
@@ -229,7 +229,7 @@ def test_blocked_starts_continue_with_their_file_system_and_fail_with_it_as_faul
         (file_system.backing_directory / "program").write_text("#!/bin/sh\n")
         (file_system.backing_directory / "program").chmod(0o755)
         launches = list_blocked_launches(tmp_path / "mount")
-        async with open_patched_site("") as site:
+        async with open_patched_site("", shared_path=tmp_path) as site:
             pilot = await site.grant_to_pilot(1)
             for first_id, end_outage in ((10, file_system.resume_server), (20, file_system.kill_server)):
                 file_system.pause_server()
@@ -249,7 +249,7 @@ def test_blocked_starts_continue_with_their_file_system_and_fail_with_it_as_faul
 @requires_fuse
 def test_rank_whose_start_hangs_does_not_start_after_its_deadline(tmp_path):
     async def run_rank(file_system):
-        async with open_patched_site("") as site:
+        async with open_patched_site("", shared_path=tmp_path) as site:
             file_system.pause_server()
             command = Command(
                 ("/bin/sh", "-c", f"touch {site.work_directory}/started"), str(tmp_path / "mount")

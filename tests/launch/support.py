@@ -5,6 +5,7 @@ list of directories, such as conda environments or a virtual environment with In
 """
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -86,4 +87,5 @@ def read_logs(client, request):
 def run_request(client, argv, node_count, **options):
     """Return the ended request and the output of all its nodes."""
     request = client.wait_for_urgent(start_request(client, argv, node_count, **options).id)
-    return request, "".join(read_logs(client, request))
+    # Open MPI warns if its remote shell has reached its exec before the parent's `setpgid`.
+    return request, re.sub(r".*plm:rsh: Warning: setpgid.*\n", "", "".join(read_logs(client, request)))

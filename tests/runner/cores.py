@@ -26,8 +26,7 @@ def get_core_count(item, slot_count):
         return slot_count
     if mark := item.get_closest_marker("cores"):
         return min(mark.args[0], slot_count)
-    is_shared = slot_count < 2 * MIN_UNSHARED_CORE_COUNT
-    return CLUSTER_CORE_COUNT if CLUSTER_FIXTURES & set(item.fixturenames) and not is_shared else 1
+    return CLUSTER_CORE_COUNT if CLUSTER_FIXTURES & set(item.fixturenames) else 1
 
 
 def get_group(item):
