@@ -44,9 +44,9 @@ leader, and only the count of delayed calls showed it.
 
 ## Still dependent on the host's speed
 
-These have limits of a few seconds for real processes: `test_urgent_answer`, `test_silent_nodes_get_substitutes`,
-`test_refusal`, `test_token_revocations`, `test_worker_exit`, the beamline's trigger, and the set-up of one test in
-`test_starvation`. None failed in the loaded run.
+These have limits of a few seconds for real processes: `test_urgent_answer`, `test_silent_nodes_get_substitutes`, and the set-up of
+one test in `test_starvation`. None failed in the loaded run. The timed forms of a refusal at its deadline and of the beamline's
+trigger are in the release suite.
 
 ## The first run of the release suite
 

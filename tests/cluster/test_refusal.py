@@ -56,10 +56,16 @@ def test_request_that_cannot_fit_is_refused_with_its_count(cluster, workload):
     assert assert_gate_passes(workload).requeued_task_count == 0
 
 
-def test_stated_count_can_be_had(workload):
+@pytest.mark.parametrize("is_immediate", [True, pytest.param(False, marks=pytest.mark.release)])
+def test_stated_count_can_be_had(workload, is_immediate):
     refusal = workload.request_urgent(10)
     assert_granted(workload.request_urgent(refusal.secured_node_count, duration_s=LONG_TASK_DURATION_S))
-    second_refusal = workload.request_urgent(1, deadline_s=5)
+    if is_immediate:
+        second_refusal = workload.client.request_urgent(
+            ["true"], nodes=1, deadline_s=30, walltime_s=60, is_immediate=True
+        )
+    else:  # The refusal comes shortly before the deadline.
+        second_refusal = workload.request_urgent(1, deadline_s=5)
     assert (second_refusal.status, second_refusal.secured_node_count) == ("refused", 0)
     assert_gate_passes(workload)
 

@@ -54,16 +54,26 @@ def test_tomogram_from_a_reservation_on_busy_nodes(start_default_cluster):
     assert 3000 < areas[0] < 4500 and areas[0] > areas[1] > areas[2] > 0
 
 
-def test_trigger_starts_one_analysis_despite_a_refusal_and_an_outage(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_timed", [False, pytest.param(True, marks=pytest.mark.release)])
+def test_trigger_starts_one_analysis_despite_a_refusal_and_an_outage(start_cluster, tmp_path, is_timed):
     cluster = start_cluster(1, 1, replicas=1)
-    argv = [sys.executable, ROOT / "examples/beamline_trigger.py", "scan", "--nodes=1", "--deadline=3"]
+    argv = [
+        sys.executable,
+        ROOT / "examples/beamline_trigger.py",
+        "scan",
+        "--nodes=1",
+        f"--deadline={3 if is_timed else 15}",
+    ]
     argv += ["--tries=20", "--retry-delay=0.2", "--", "sh", "-c", "echo analysed | tee -a runs"]
     environment = os.environ | {"NODELEASE_CONFIG": str(cluster.client_config_path)}
     options = {"env": environment, "cwd": tmp_path, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     with Client(cluster.client_config_path) as client:
         blocker = client.request_urgent(["sleep", "600"], nodes=1, deadline_s=60, walltime_s=600)
         with subprocess.Popen(argv, text=True, **options) as trigger:
-            assert trigger.stderr.readline().startswith("scan is refused")
+            if is_timed:
+                assert trigger.stderr.readline().startswith("scan is refused")
+            else:  # On a slow host, `unavailable` can come first.
+                assert any(" is refused" in line for line in trigger.stderr)
             schedulers = [process for process in cluster.list_processes() if process.role == "scheduler"]
             with inject_fault(cluster, schedulers, signal.SIGSTOP):
                 assert any("is unavailable" in line for line in trigger.stderr)

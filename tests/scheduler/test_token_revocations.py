@@ -1,13 +1,25 @@
 """The records of revoked tokens in `output_directory`."""
 
+import contextlib
+import http.client
 from pathlib import Path
 
-import pytest
-
-from nodelease import Client, UnavailableError
+from nodelease import Client
+from nodelease.client.config import load_client_config
+from nodelease.client.transport import create_headers, create_tls_context, get_address
 from nodelease.config import load_site_config
 from nodelease.protocol.tokens import REVOCATION_DIRECTORY_NAME
 from nodelease.verify.waiting import wait_until
+
+
+def post_once(cluster, target):
+    """The SDK would repeat the call until its timeout."""
+    config = load_client_config(cluster.client_config_path)
+    address, context = get_address(config.endpoints[0]), create_tls_context(config)
+    with contextlib.closing(http.client.HTTPSConnection(address, context=context, timeout=60)) as connection:
+        connection.request("POST", target, headers=create_headers(config))
+        response = connection.getresponse()
+        return response.status, response.read().decode()
 
 
 def test_revocation_is_recorded_before_its_answer_and_again_after_a_loss(start_cluster):
@@ -16,11 +28,8 @@ def test_revocation_is_recorded_before_its_answer_and_again_after_a_loss(start_c
     with Client(cluster.client_config_path) as client:
         *tokens, last_token = (client.create_token("nobody", "user")[1] for _ in range(3))
         directory.touch()  # No record can be written.
-        with (
-            Client(cluster.client_config_path, timeout_s=5) as other_client,
-            pytest.raises(UnavailableError, match="a restore would undo"),
-        ):
-            other_client.revoke_token(last_token.id)
+        status, body = post_once(cluster, f"/v1/tokens/{last_token.id}/revoke")
+        assert status == 503 and "a restore would undo" in body
         assert client.list_tokens() == tokens
         directory.unlink()
         for token in tokens:
