@@ -62,6 +62,12 @@ CASES = [
         GATE, f"shift: {DISTRIBUTION}",
     ),
     create_case(
+        "release", 4,
+        f"burst.py {CLUSTER} --nodes 40 --request-nodes 1 --size 2 --count 1 --deadline 60 --model-agents "
+        "--scenario burst --scenario failover --scenario overload --duration 2 --factor 2",
+        GATE, f"failover, quiet user: {DISTRIBUTION}", "overload: #% of the peak rate is granted",
+    ),
+    create_case(
         "release", 4, f"tail.py {CLUSTER} --nodes 16 --count 1 --refusal-count 2 --steps",
         GATE, f"refusal: {DISTRIBUTION}", f"store-death: {DISTRIBUTION}", f"floods: {DISTRIBUTION}",
     ),
