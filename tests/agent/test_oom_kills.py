@@ -74,6 +74,25 @@ def test_kill_that_ends_one_task_fails_no_other(script):
     asyncio.run(run_test())
 
 
+def test_killed_task_does_not_account_for_the_later_kill_in_another():
+    """Task 1 ends only after task 2, which has started after the first kill, has lost a process."""
+    wait_script = "touch started.$0; until test -e finish.$0; do sleep 0.01; done"
+
+    async def run_test():
+        async with open_node() as site:
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, ("sh", "-c", f"{PIPELINE}; {wait_script}; exit 137", "1"))
+            await site.wait_for_files("started.1")
+            pilot.launch(2, ("sh", "-c", f"{PIPELINE.replace('8', '9')}; {wait_script}", "2"))
+            await site.wait_for_files("started.2")
+            for task_id in (1, 2):
+                (site.work_directory / f"finish.{task_id}").touch()
+                outcome = await pilot.receive_outcome(task_id)
+                assert (outcome.exit_code, outcome.kill_reason) == (OOM_EXIT_CODE, SHARED_OOM_REASON)
+
+    asyncio.run(run_test())
+
+
 @pytest.mark.parametrize("is_step", [False, True], ids=["rank", "step"])
 def test_run_with_a_killed_child_fails(is_step):
     step = [sys.executable, "-m", "nodelease", "exec", "--", "sh", "-c", PIPELINE]

@@ -44,9 +44,10 @@ class SharedOomKills:
     def check_command(self, first_count: int, exit_code: int) -> bool:
         """Return whether a kill since the `read_count` at a command's start may have hit that command.
 
-        A command that has ended by SIGKILL accounts for one kill, which then fails no other.
+        A command that has ended by SIGKILL accounts for one kill, which then fails no other. That is the
+        earliest, because a later one may be the only kill since the start of another command.
         """
         indices = set(range(first_count, self.read_count())) - self._attributed_indices
         if indices and exit_code in (-signal.SIGKILL, OOM_EXIT_CODE):
-            self._attributed_indices.add(max(indices))
+            self._attributed_indices.add(min(indices))
         return bool(indices)
