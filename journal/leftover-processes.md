@@ -23,7 +23,8 @@ code 74. `while read ...; done < <(tail -f log) &` now does too.
 | --- | --- |
 | The wait holds no slot | Every monitor now costs 10 s. The agent announces the free slots with the message that it has for slow saves, so pilots of 0.5.0 understand it. GPUs stay reserved, because a leftover may use them |
 | A process outside the group is killed at once | It has declared itself a daemon. A step's is not killed before the run ends, because MPI launchers start their daemons that way |
-| A step's rank leads a session | A step first waited only for its process group, so a run succeeded without the output of `exec > >(timeout 60 sort >out)`. The session attributes that reader to its rank, and a real daemon leaves it |
+| A step's rank leads a session | A step first waited only for its process group, so a run succeeded without the output of `exec > >(timeout 60 sort >out)`. The session attributes that reader to its rank |
+| A step's rank also has a tag | The session missed `exec > >(setsid sort >out)`, with the same loss. The tag is the soft `RLIMIT_LOCKS`, which survives `setsid` and `env -i`; the init attributes by the hard value. A remote shell has none, because the first rank of an MPI launcher's daemon can read a pipe |
 | A reclaim's notice does not shorten a wait that has begun | With 28 tasks that had just left a monitor, a request with a grace of 8 s took 2.3 s instead of 1.1 s on a loaded machine: the pilot's notice. Killing at the signal would save that, and cut short more work that lacks a `wait` |
 | Only orphans are killed | If the child of `(timeout 5 gzip part; mv part out) &` died first, its parent would publish a partial file |
 | A reader's descendants are spared with it | Killing `tail -f` would let that monitor succeed, but killing the `gzip` of a filter would let the filter exit with a truncated file |

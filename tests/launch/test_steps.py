@@ -317,7 +317,8 @@ def test_filter_of_a_step_finishes_and_a_reader_of_its_input_is_killed(client):
     assert process.stderr.endswith(b"background processes were killed after its exit: 'sleep'\n")
 
 
-def test_step_waits_for_a_reader_in_another_process_group_and_keeps_its_daemons(client):
+@pytest.mark.parametrize("reader_wrapper", ["timeout 600", "setsid", "setsid env -i"])
+def test_step_waits_for_a_reader_in_another_process_group_and_keeps_its_daemons(client, reader_wrapper):
     """`timeout` creates a process group."""
     request = start_request(client, ["sh", "-c", WAIT_SCRIPT], 1)
     reader = ": >reading; while kill -0 $0 2>/dev/null; do sleep 0.01; done; sleep 0.3; tr a-z A-Z"
@@ -325,7 +326,7 @@ def test_step_waits_for_a_reader_in_another_process_group_and_keeps_its_daemons(
         for wrapper in setsid 'timeout 600'; do
             $wrapper flock "${{wrapper% *}}.lock" sh -c ': >"$0"; exec sleep 600' "${{wrapper% *}}" &
         done
-        exec > >(exec timeout 600 sh -c '{reader}' $$)
+        exec > >(exec {reader_wrapper} sh -c '{reader}' $$)
         until [ -e reading -a -e setsid -a -e timeout ]; do sleep 0.01; done; echo result
     """
     process = run_cli("urgent", "exec", request.id, "--", "bash", "-c", script, input=b"")
@@ -334,8 +335,19 @@ def test_step_waits_for_a_reader_in_another_process_group_and_keeps_its_daemons(
         assert subprocess.run(["flock", "--nonblock", name, "true"]).returncode == 1
 
 
+def test_step_neither_awaits_nor_kills_the_reader_of_another_step(client):
+    reader = "exec > >(exec setsid sh -c ': >reading; cat >out'); until [ -e stop ]; do sleep 0.01; done"
+    step = "until [ -e reading ]; do sleep 0.01; done"
+    script = """
+        nodelease exec --node $0 -- bash -c "$1; echo result" &
+        nodelease exec --node $0 -- sh -c "$2" && touch stop && wait $!
+    """
+    run, _ = run_script(client, f'sh -c \'{script}\' $(tail -1 $NODELEASE_HOSTFILE) "$0" "$1"', reader, step)
+    assert (run.state, Path("out").read_text()) == ("succeeded", "result\n")
+
+
 @pytest.mark.slow
-@pytest.mark.parametrize("wrapper", ["", "timeout 600"])
+@pytest.mark.parametrize("wrapper", ["", "timeout 600", "setsid"])
 def test_step_fails_if_its_filter_times_out(client, wrapper):
     request = start_request(client, ["sh", "-c", WAIT_SCRIPT], 1)
     script = f"exec > >(exec {wrapper} flock lock sh -c ': >reading; exec sleep 600'); "

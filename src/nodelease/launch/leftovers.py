@@ -9,6 +9,7 @@ Only *orphans* are killed, so a process is never killed before its parent, which
 
 import contextlib
 import os
+import resource
 import signal
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
@@ -31,6 +32,7 @@ UNFINISHED_READER_ERROR = (
 
 _MIN_CHECK_INTERVAL_S, _MAX_CHECK_INTERVAL_S = 0.005, 0.25
 _MAX_NAME_COUNT = 4
+_RLIMIT_LOCKS = 10
 _PF_EXITING, _PF_SIGNALED = 0x4, 0x400
 _STAT_STATE, _STAT_PENDING_SIGNALS = 0, 28
 
@@ -71,13 +73,26 @@ class LeftoverWait:
         names = ", ".join(map(repr, sorted(self._killed_names)[:_MAX_NAME_COUNT]))
         return names and f"background processes were killed after its exit: {names}"
 
-    def list_step_orphans(self) -> set[Orphan]:
-        """A step's rank leads a session. Outside its group, only readers count, and daemons stay alive."""
-        return {
-            orphan
-            for orphan in _list_session_orphans(self._group_id)
-            if _get_group_id(orphan.pid) == self._group_id or self._has_reader(orphan.proc_pid)
-        }
+    def list_step_orphans(self, rank_tag: int | None) -> set[Orphan]:
+        """Outside the group of a step's rank, only readers count, and daemons stay alive.
+
+        The rank leads a session. A process that has left it is recognized by `rank_tag`; see `set_rank_tag`.
+        """
+        orphans = set()
+        for orphan, session_id in _list_adopted_processes():
+            proc_pid = orphan.proc_pid
+            if session_id == self._group_id:
+                is_awaited = _get_group_id(orphan.pid) == self._group_id or self._has_reader(proc_pid)
+            else:  # A busy daemon can resemble a shell's new child, which `_readers` does not record.
+                is_awaited = (
+                    rank_tag is not None
+                    and _read_rank_tag(proc_pid) == b"%d" % rank_tag
+                    and self._has_reader(proc_pid)
+                    and not self._readers.isdisjoint(_iterate_tree(proc_pid))
+                )
+            if is_awaited:
+                orphans.add(orphan)
+        return orphans
 
     def check_orphans(self, orphans: set[Orphan]) -> None:
         """Call it at `check_at_s`, and whenever a process may have exited."""
@@ -153,15 +168,24 @@ class LeftoverWait:
         return bool(ends and fields[_STAT_STATE] in (b"R", b"D") and int(fields[STAT_FLAGS]) & PF_FORKNOEXEC)
 
 
-def _list_session_orphans(session_id: int) -> Iterator[Orphan]:
-    """The caller's parent must be the init, which adopts them. /proc may be an outer namespace's."""
+def set_rank_tag(tag: int) -> None:
+    """Tag this process and its descendants by the soft RLIMIT_LOCKS. The init uses the hard value first."""
+    resource.setrlimit(_RLIMIT_LOCKS, (tag, resource.getrlimit(_RLIMIT_LOCKS)[1]))
+
+
+def _read_rank_tag(proc_pid: int) -> bytes:
+    return b"".join(_read_file(f"{proc_pid}/limits").partition(b"Max file locks")[2].split()[:1])
+
+
+def _list_adopted_processes() -> Iterator[tuple[Orphan, int]]:
+    """Yield each with its session id. The caller's parent is the init. /proc may be an outer namespace's."""
     own_status = _read_file("self/status")
     index = len(get_status_field(own_status, b"NSpid")) - 1
     for proc_pid in _list_children(int(get_status_field(own_status, b"PPid")[0])):
         pids = get_status_field(_read_file(f"{proc_pid}/status"), b"NSpid") if index else [b"%d" % proc_pid]
         with contextlib.suppress(ProcessLookupError):
-            if pids and os.getsid(pid := int(pids[index])) == session_id:
-                yield Orphan(pid, proc_pid)
+            if pids:
+                yield Orphan(pid := int(pids[index]), proc_pid), os.getsid(pid)
 
 
 def is_exiting(proc_pid: int) -> bool:

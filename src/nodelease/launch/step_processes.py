@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import itertools
 import os
 import resource
 import signal
@@ -17,7 +18,13 @@ from nodelease.launch.channel import Channel
 from nodelease.launch.control import LOST_FILES_EXIT_CODE
 from nodelease.launch.environment import RUN_DIGEST_VARIABLE, create_rank_variables, remove_default_devices
 from nodelease.launch.layout import RunContext, describe_exit, describe_rank, select_cpus
-from nodelease.launch.leftovers import KILLED_READER_ERROR, UNFINISHED_READER_ERROR, LeftoverWait, Orphan
+from nodelease.launch.leftovers import (
+    KILLED_READER_ERROR,
+    UNFINISHED_READER_ERROR,
+    LeftoverWait,
+    Orphan,
+    set_rank_tag,
+)
 from nodelease.launch.messages import (
     Input,
     InputConsumed,
@@ -37,6 +44,7 @@ from nodelease.protocol.inheritance import unpack_variables
 
 EXEC_FAILURE_EXIT_CODE = 127
 INHERITED_DESCRIPTOR_LIMITS = resource.getrlimit(resource.RLIMIT_NOFILE)  # The server raises its own.
+_RANK_TAGS = itertools.count(2**31)  # Below the init's attempt tags.
 _READ_BYTES = 2**16
 _MAX_REMAINDER_READS = 16  # After a rank's exit. A daemon that it has left may never stop writing.
 
@@ -118,9 +126,11 @@ class StepProcesses:
         self._signal_ranks(signal.SIGKILL)
 
     async def _run_rank(self, local_rank: int) -> None:
+        # The daemon that an MPI launcher's remote shell leaves may have a rank that reads a pipe.
+        tag = None if self._request.is_remote_shell else next(_RANK_TAGS)
         with contextlib.ExitStack() as stack:
             try:
-                process, readers = self._start_rank(local_rank, stack)
+                process, readers = self._start_rank(local_rank, tag, stack)
             except (OSError, ValueError, subprocess.SubprocessError) as error:
                 notice = f"nodelease: cannot start the command on {self._context.node_name}: {error}\n"
                 self._channel.send(Output(local_rank, 2, notice.encode(errors="replace")))
@@ -130,7 +140,7 @@ class StepProcesses:
             stack.callback(os.close, pidfd := linux.open_pidfd(process.pid))
             tasks = [asyncio.create_task(self._copy_output(local_rank, *item)) for item in readers.items()]
             await _wait_until_readable(pidfd)
-            wait = await self._end_process_group(process.pid, exit_code := process.wait())
+            wait = await self._end_process_group(process.pid, tag, exit_code := process.wait())
             self._pids.remove(process.pid)
             for task in tasks:
                 task.cancel()
@@ -148,15 +158,15 @@ class StepProcesses:
                 exit_code = LOST_FILES_EXIT_CODE
             self._handle_exit(local_rank, exit_code)
 
-    async def _end_process_group(self, group_id: int, exit_code: int) -> LeftoverWait:
-        """A process that has left the session, such as an MPI launcher's daemon, ends with the run."""
+    async def _end_process_group(self, group_id: int, tag: int | None, exit_code: int) -> LeftoverWait:
+        """A process outside the group that is no reader ends with the run."""
         wait = LeftoverWait(group_id, is_failed_rank=exit_code != 0, input_pipe=self._input_pipe)
         orphans: set[Orphan] = set()
         while not wait.is_ended:
             await asyncio.sleep(wait.check_at_s - read_clock_s())
             try:
                 # A listing can miss the child of a process that exits meanwhile.
-                wait.check_orphans(orphans := wait.list_step_orphans() or wait.list_step_orphans())
+                wait.check_orphans(orphans := wait.list_step_orphans(tag) or wait.list_step_orphans(tag))
             except OSError as error:
                 wait.handle_error(error)
         for orphan in orphans:
@@ -175,7 +185,7 @@ class StepProcesses:
             world.handle_exit(local_rank, exit_code, now_s)
 
     def _start_rank(
-        self, local_rank: int, stack: contextlib.ExitStack
+        self, local_rank: int, tag: int | None, stack: contextlib.ExitStack
     ) -> tuple["subprocess.Popen[bytes]", dict[int, int]]:
         """Return the process and the descriptors from which its streams are read, which `stack` closes."""
         request, command = self._request, self._command
@@ -202,6 +212,8 @@ class StepProcesses:
 
         def prepare_child() -> None:
             resource.setrlimit(resource.RLIMIT_NOFILE, INHERITED_DESCRIPTOR_LIMITS)
+            if tag is not None:
+                set_rank_tag(tag)
             if cpu_indices:
                 os.sched_setaffinity(0, cpu_indices)
             if request.terminal_size is not None:
