@@ -40,6 +40,7 @@ after 30 s; a plain program would hang.
   every anonymous pipe would fail each user of `multiprocessing`, whose resource tracker keeps one.
 - Descriptors 0 to 2 were exempt by number, and so was a file that `open` put there after `os.close`. Checking all three would
   fail each call that redirects its output with `dup2`, which the worker flushes. FD_CLOEXEC tells the two apart.
+- We expected every open file to have a descriptor. `dbm.dumb`, the fallback of `shelve`, has none, and a call that left one open succeeded
+  with a stale index. The worker wraps the public `dbm.dumb.open`, and `len` raises once the database is closed.
 
-**What remains** is the same in a process pool: a reused worker runs no `atexit` handler, an import sets its variables again,
-and an unclosed `dbm.dumb` database, which holds no descriptor, keeps a stale index.
+**What remains** is the same in a process pool: a reused worker runs no `atexit` handler, and an import sets its variables again.

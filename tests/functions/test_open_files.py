@@ -3,6 +3,7 @@
 import atexit
 import bz2
 import ctypes
+import dbm.dumb
 import gzip
 import importlib
 import io
@@ -11,6 +12,7 @@ import lzma
 import os
 import re
 import resource
+import shelve
 import sqlite3
 import sys
 import tarfile
@@ -89,6 +91,26 @@ def test_open_file_is_found_whatever_holds_it(executor, tmp_path, holder):
     path = fifo_path if holder == "fifo" else tmp_path / "rows"
     with open(os.open(fifo_path, os.O_RDONLY | os.O_NONBLOCK), "rb"), expect_open_file(path):
         executor.submit(write_row).result(TIMEOUT_S)
+
+
+def test_call_fails_unless_it_closes_its_shelf_without_a_descriptor(executor, tmp_path):
+    """`dbm.dumb` writes the new size of a replaced value only when it is closed."""
+
+    def write_value(value, flag, is_closed):
+        sys.shelf = shelve.open("shelf", flag)  # noqa: SIM115
+        if flag != "r":
+            sys.shelf["key"] = value
+        if is_closed:
+            sys.shelf.close()
+
+    with shelve.Shelf(dbm.dumb.open("shelf")) as shelf:
+        shelf["key"] = "old"
+    with expect_open_file(tmp_path / "shelf"):
+        executor.submit(write_value, "lost" * 1000, "w", False).result(TIMEOUT_S)
+    executor.submit(write_value, "new" * 1000, "w", True).result(TIMEOUT_S)
+    executor.submit(write_value, None, "r", False).result(TIMEOUT_S)
+    with shelve.open("shelf", "r") as shelf:
+        assert shelf["key"] == "new" * 1000
 
 
 def test_buffer_does_not_hide_the_compressor_of_a_handler(executor, tmp_path):

@@ -1,20 +1,25 @@
 """Finds the files that a call has left open for writing. An idle worker is killed, so it never closes them.
 
-It reads only descriptors, which also covers the buffers of compressors and of C libraries. It must not
-run the garbage collector, which can close a file without writing its buffer. See journal/call-files.md.
+It reads descriptors, which also covers the buffers of compressors and of C libraries. It must not run the
+garbage collector, which can close a file without writing its buffer. See journal/call-files.md.
 """
 
 import contextlib
+import dbm.dumb
 import fcntl
+import functools
 import io
+import itertools
 import json
 import logging
 import os
 import stat
 import sys
 import threading
-from collections.abc import Collection, Iterable
+import weakref
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path, PurePath
+from typing import Any
 
 from nodelease.protocol.errors import InvalidInputError
 
@@ -32,6 +37,29 @@ def encode_patterns(patterns: Iterable[str | os.PathLike[str]]) -> str:
     return json.dumps(list(map(str, paths)))
 
 
+class _DumbDatabases:
+    """`dbm.dumb`, the fallback of `shelve`, holds no descriptor, and writes its index when it is closed."""
+
+    def __init__(self) -> None:
+        self._databases = weakref.WeakValueDictionary[tuple[int, str], Any]()  # By a number and the path.
+        open_database, numbers = dbm.dumb.open, itertools.count()
+
+        @functools.wraps(open_database)
+        def open_and_record(file: Any, flag: Any = "c", mode: int = 0o666) -> Any:
+            database = open_database(file, flag, mode)
+            if flag != "r":
+                self._databases[next(numbers), os.path.realpath(os.fsdecode(file))] = database
+            return database
+
+        dbm.dumb.open = open_and_record
+
+    def iterate_open_paths(self) -> Iterator[str]:
+        for (_, path), database in list(self._databases.items()) if self._databases else ():
+            with contextlib.suppress(dbm.dumb.error):  # It is closed.
+                len(database)
+                yield path
+
+
 class OpenFiles:
     def __init__(self, worker_descriptors: Collection[int]) -> None:
         patterns = json.loads(os.environ.pop(PATTERNS_VARIABLE, "[]"))
@@ -40,6 +68,7 @@ class OpenFiles:
         self._worker_descriptors = set(worker_descriptors)
         self._log_status = os.fstat(2)
         self._log_descriptors: list[int] = []
+        self._dumb_databases = _DumbDatabases()
 
     def replace_log(self, log_descriptor: int) -> None:
         """Redirect each descriptor of the previous attempt's log, as from `open("/dev/stderr")`."""
@@ -58,9 +87,8 @@ class OpenFiles:
         self._log_descriptors = [descriptor for descriptor, path in paths.items() if path == LOG_PATH]
         for descriptor in _flush_handler_streams() if paths else ():
             paths.pop(descriptor, None)
-        if open_paths := {
-            path for path in paths.values() if not any(map(PurePath(path).match, self._patterns))
-        }:
+        all_paths = (*paths.values(), *self._dumb_databases.iterate_open_paths())
+        if open_paths := {path for path in all_paths if not any(map(PurePath(path).match, self._patterns))}:
             raise OSError(
                 f"the call has returned with {sorted(open_paths)} open for writing, so buffered data would "
                 "be lost; close each file or pipe in the call, or list it in the executor's "
