@@ -138,9 +138,9 @@ CHECKPOINT_CASES = {  # Test ID: (script, signal_number, signal_target)
     "child_on_a_pipe": ("AFTER=checkpoint exec $PYTHON save 'cat >checkpoint'", TERM, "auto"),
     "child_on_a_named_pipe": (
         "mkfifo p; head -c 5 <p >checkpoint & exec 3>p; "
-        "trap 'await_file signalled; printf state >&3; exit' TERM; block",
+        "trap 'await_file signalled; printf state >&3; exit' TERM; block & wait",
         TERM,
-        "auto",
+        "handlers",
     ),
     "process_pool": ("run pool >checkpoint; true", TERM, "auto"),
     "monitor": ("sleep 600 & run save >checkpoint; true", TERM, "auto"),
@@ -184,6 +184,9 @@ UNSPARED_READER_CASES = {
     "reader_that_commits": "gzip -dc rows.gz | sh -c '$PYTHON count plain; : >count.txt'",
     "named_pipe": "mkfifo p; gzip -dc rows.gz >p & $PYTHON count plain <p",
     "named_pipe_of_a_writer_that_catches_to_die": "mkfifo p; $PYTHON dying >p & $PYTHON count plain <p",
+    "named_pipe_of_a_shell_with_a_trap": (
+        "mkfifo p; $PYTHON count plain <p & exec 3>p; gzip -dc rows.gz >&3; exec 3>&-; wait $!"
+    ),
     "beside_sort": "(echo; exec sleep 600) | tee >(sort >/dev/null) | $PYTHON count plain",
     "behind_sort": "gzip -dc rows.gz | sort | $PYTHON count plain",
 }
@@ -257,7 +260,7 @@ def test_reclaimed_task_saves_its_checkpoint(script, signal_number, target):
 
 
 @pytest.mark.parametrize(
-    "name", ["trap_with_pipe_to_gzip", "trap_with_pipe_to_dd", "pipe_to_xz", "child_on_a_named_pipe", "all"]
+    "name", ["trap_with_pipe_to_gzip", "trap_with_pipe_to_dd", "pipe_to_xz", "trap_with_tee", "all"]
 )
 def test_warned_run_saves_its_checkpoint(name):
     report, text = run_warned_script(*CHECKPOINT_CASES[name], file_name="checkpoint")

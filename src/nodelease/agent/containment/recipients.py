@@ -39,18 +39,18 @@ def select_recipients(
 
 
 def _select_helpers(handlers: set[Process], others: list[Process]) -> set[Process]:
-    """Return those of `others` that read a handler's pipe, and so on along a pipeline.
+    """Return those of `others` that read a handler's anonymous pipe, and so on along a pipeline.
 
     A descendant of the writer may read it on any descriptor, as a process pool does. For other processes, it
-    must be an anonymous pipe on the standard input. A shell that holds both ends of a named pipe only keeps
-    that open for the command that it waits for, so a writer's descriptor must be write-only.
+    must be the standard input. A shell often only holds a named pipe open for a writer that the signal kills,
+    so a spared reader of that would finish on a truncated input.
     """
     readers: defaultdict[str, list[tuple[Process, bool]]] = defaultdict(list)
     for process in others if handlers else ():
         with contextlib.suppress(OSError):
             for end in list_pipe_ends(process.proc_pid):
-                if end.is_readable:
-                    readers[end.name].append((process, end.descriptor == 0 and not end.is_named))
+                if end.is_readable and not end.is_named:
+                    readers[end.name].append((process, end.descriptor == 0))
     helpers: set[Process] = set()
     writers = list(handlers)
     while writers and readers:
