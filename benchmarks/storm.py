@@ -9,6 +9,7 @@ import contextlib
 import itertools
 import sys
 import time
+from collections import Counter
 
 from busy_cluster import (
     COMMAND_DURATION_S,
@@ -20,6 +21,7 @@ from busy_cluster import (
 )
 from command_line import parse_count
 from figures import MIN_P99_SAMPLE_COUNT, Samples, publish_samples, read_samples
+from node_cpu_time import format_cycle_cpu_time, read_node_cpu_times
 from storm_breakdown import list_taken_nodes, print_breakdown
 from storm_observer import StormObserver
 
@@ -65,6 +67,8 @@ def measure_storm(options: argparse.Namespace) -> bool:
         observer = (
             StormObserver(cluster, evidence.directory, options.request_nodes) if options.breakdown else None
         )
+        cycle_times_s: Counter[str] = Counter()
+        node_times_s = read_node_cpu_times(cluster) if options.node_cpu_time else {}
         for index in range(options.count):
             with observer.observe_request() if observer else contextlib.nullcontext():
                 call = workload.request_urgent(
@@ -78,6 +82,11 @@ def measure_storm(options: argparse.Namespace) -> bool:
                 latency_s = measure_start_latency(evidence, call)
                 print(f"request {index + 1}: {call.status}, {latency_s:.2f} s", file=sys.stderr)
             time.sleep(pause_s)
+            if options.node_cpu_time:
+                previous_times_s, node_times_s = node_times_s, read_node_cpu_times(cluster)
+                for node in call.nodes:
+                    cycle_times_s.update(node_times_s[node])
+                    cycle_times_s.subtract(previous_times_s[node])
         granted_calls = [call for call in calls if call.status == "granted"]
         timelines = [workload.client.get_urgent(call.id).timeline for call in granted_calls]
 
@@ -86,6 +95,8 @@ def measure_storm(options: argparse.Namespace) -> bool:
     print(f"nodes emptied for nobody: {count_needless_reclaims(evidence, workload.history)}")
     print(f"waste, first request: {format_waste(wastes[:1])}")
     print(f"waste, mean of all requests: {format_waste(wastes)}")
+    if cycle_times_s:
+        print(format_cycle_cpu_time(cycle_times_s, sum(len(call.nodes) for call in calls)))
     samples: Samples = {}
     for call, timeline in zip(granted_calls, timelines, strict=True):
         for name, duration_s in zip(STEP_NAMES, measure_steps(evidence, call, timeline), strict=True):
@@ -117,6 +128,12 @@ if __name__ == "__main__":
         default="0",
         help="the time between full regrowth and the next request; at --task-duration or more, every "
         "request meets tasks of steady-state ages",
+    )
+    parser.add_argument(
+        "--node-cpu-time",
+        action="store_true",
+        help="also print the CPU time of a taken node from one request to the next; use it with --pause 0.7, "
+        "which includes the work that a node defers",
     )
     parser.add_argument(
         "--breakdown", action="store_true", help="end with where the time goes, beside the floor in --samples"

@@ -42,8 +42,9 @@ CASES = [
         f"heavy floor: {DISTRIBUTION}", f"mrelease: {DISTRIBUTION}",
     ),
     create_case(
-        "slow", 2, f"storm.py {CLUSTER} --count 5 --task-duration 2",
-        GATE, "waste, mean of all requests: # of random nodes", "start latency: p50 # s, max # s of 5",
+        "slow", 2, f"storm.py {CLUSTER} --count 5 --task-duration 2 --node-cpu-time",
+        GATE, "waste, mean of all requests: # of random nodes", "one handoff cycle: # ms (agent #",
+        "start latency: p50 # s, max # s of 5",
     ),
     create_case(
         "slow", 2, "throughput.py --nodes 2 --slots 2 --tasks 50 --task-duration 0.01",
