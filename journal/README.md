@@ -23,6 +23,7 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
 - [Leadership under gray faults](leadership.md)
 - [Urgent requests across a fault](failover-latency.md)
 - [Replacing a silent head machine](replica-heartbeats.md)
+- [Tasks through an outage of all head machines](head-outages.md)
 - [Warm followers](warm-followers.md)
 - [Telling a lost node from a slow one](lost-nodes.md)
 - [Telling a node's faults from a task's](faulty-nodes.md)

@@ -1,22 +1,25 @@
 """When the kernel timer of a pilot's node fires."""
 
 import pytest
+from msgspec.structs import replace
 
-from nodelease.agent.effects import CloseContainment, SetKillTimer, SignalProcesses
+from nodelease.agent.effects import CheckLeasePermit, CloseContainment, SetKillTimer, SignalProcesses
 from nodelease.agent.fence import Fence
 from nodelease.config import Timeouts
 from nodelease.protocol.node import NodeDescription, Revoke
 from tests.agent.test_fence import ATTACH, GRANT, LAUNCH, LOAN, LONG_REVOKE, RANK_GRANT, TIMER, Driver
 
+PERMITTING_ATTACH = replace(ATTACH, lease_timeouts=Timeouts().lease_timeouts)
 
-def run_fence(grant, *, teardown_s=0.0, revoke=None):
+
+def run_fence(grant, *, teardown_s=0.0):
     """Return the last time of the kernel timer, for a node that runs one task."""
     fence = Fence("node1", "boot", NodeDescription("host:1", 2), Timeouts())
     effects = fence.handle_scheduler_message(grant, 0.0)
     for message in (ATTACH, LAUNCH):
         effects += fence.handle_pilot_message("peer", message, 0.0)
     fence.record_teardown_estimate(teardown_s)
-    effects += fence.handle_scheduler_message(revoke, 1.0) if revoke else fence.handle_timer(1.0)
+    effects += fence.handle_timer(1.0)
     return [effect.kill_at_s for effect in effects if isinstance(effect, SetKillTimer)][-1]
 
 
@@ -29,11 +32,29 @@ def test_teardown_estimate_shortens_no_other_grant():
     assert run_fence(GRANT, teardown_s=50.0) == GRANT.lease_until_s
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the pilot renews the node lease during a notice period"
-)
 def test_notice_outlasts_the_node_lease_without_the_pilot():
-    assert run_fence(GRANT, revoke=LONG_REVOKE) >= LONG_REVOKE.kill_at_s
+    driver = Driver([GRANT, PERMITTING_ATTACH, LAUNCH, LONG_REVOKE])
+    while not driver.select_effects(CloseContainment):
+        for check in driver.select_effects(CheckLeasePermit):
+            driver.fence.handle_lease_permit(check, driver.now_s)
+        driver.apply_event(driver.fence.get_timer())
+        driver.apply_event(TIMER)
+    assert (driver.now_s, driver.select_effects(CloseContainment)[0].kind) == (
+        LONG_REVOKE.kill_at_s,
+        "reclaimed",
+    )
+
+
+@pytest.mark.parametrize(("answered_at_s", "expected_times_s"), [(29.0, [50.0]), (31.0, [])])
+def test_permit_extends_an_unexpired_lease_from_the_start_of_its_check(answered_at_s, expected_times_s):
+    driver = Driver([GRANT, PERMITTING_ATTACH, LAUNCH, 20.0, TIMER])
+    [check] = driver.select_effects(CheckLeasePermit)
+    effects = driver.fence.handle_lease_permit(check, answered_at_s)
+    assert [each.kill_at_s for each in effects if isinstance(each, SetKillTimer)] == expected_times_s
+
+
+def test_node_of_a_pilot_that_revokes_no_permit_checks_none():
+    assert not Driver([GRANT, ATTACH, LAUNCH, 20.0, TIMER]).select_effects(CheckLeasePermit)
 
 
 @pytest.mark.xfail(

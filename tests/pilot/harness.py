@@ -47,6 +47,7 @@ class Node:
     def __init__(self, harness, name, description):
         self.harness, self.name, self.description = harness, name, description
         self.is_partitioned = False
+        self.reaches_permits = True  # Also while it is partitioned.
         self.is_broken = False  # Each command exits with 1 at once.
         self.node_error = ""
         self.spool = {}
@@ -83,6 +84,10 @@ class Node:
             self.harness.completions[attempt_id.task_id] += kind == "exited"
         self.apply(self.fence.handle_outcomes(outcomes, self.harness.now_s))
 
+    def has_permit(self, epoch):
+        is_revoked = (self.name, epoch) in self.harness.revoked_permits
+        return self.reaches_permits and not is_revoked and epoch >= self.harness.queue.generation_base
+
     def apply(self, fence_effects):
         for effect in fence_effects:
             match effect:
@@ -102,6 +107,8 @@ class Node:
                 case effects.CloseContainment():
                     self.end_processes(list(self.processes), effect.kind)
                     self.apply(self.fence.handle_containment_end(self.harness.now_s))
+                case effects.CheckLeasePermit() if self.has_permit(effect.epoch):
+                    self.apply(self.fence.handle_lease_permit(effect, self.harness.now_s))
                 case effects.DeleteOutcome():
                     self.spool.pop(effect.outcome.attempt_id, None)
 
@@ -120,6 +127,7 @@ class Incarnation:
         self.dialed_nodes = set()
         self.unreachable_nodes = set()
         self.is_paused = False
+        self.reaches_permits = True
         self.batch = None  # (encoded records, position) of the commit in flight.
 
 
@@ -131,6 +139,7 @@ class Harness:
         self.grants = {}
         self.offers = []
         self.unfenced_nodes = set()
+        self.revoked_permits = set()
         self.phase = "active"
         self.notice_s = 2.0
         self.min_nodes = 0
@@ -180,6 +189,7 @@ class Harness:
         self.publish_allocation()
         core = self.pilot.core
         core.adopt_queue(self.replay_log(), core.negotiator.allocation, self.now_s, self.pool_spec)
+        core.dispatcher.record_opened_generation()
 
     def submit(self, *specs):
         receipt = submit_tasks(self.queue, *specs, key=str(self.take_number()))
@@ -313,6 +323,9 @@ class Harness:
                 for _ in range(min(len(link.to_pilot), get_delivery_count())):
                     dispatcher.handle_message(name, link.to_pilot.popleft(), self.now_s)
         messages, agent_effects = incarnation.core.advance(self.now_s)
+        for session in dispatcher.unrevoked_sessions if incarnation.reaches_permits else ():
+            self.revoked_permits.add((session.record.node, session.record.epoch))
+            dispatcher.record_revoked_permit(session)
         for effect in agent_effects:
             if not isinstance(effect, Send):
                 incarnation.dialed_nodes.add(effect.node)

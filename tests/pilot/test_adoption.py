@@ -34,14 +34,37 @@ def test_slow_reconnects_release_only_the_node_that_never_answers(harness):
     assert [list(release.nodes) for release in harness.list_messages(Release)] == [[dead_name]]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K-30: only a leader or the pilot renews a node lease"
-)
 def test_tasks_outlive_an_outage_of_the_schedulers_and_their_pilot(harness):
     harness.is_scheduler_available, harness.pilot.is_paused = False, True
-    harness.run_for((TIMEOUTS.node_lease_s + TIMEOUTS.outage_limit_s) / 2)
+    harness.run_for(TIMEOUTS.outage_limit_s)
     harness.is_scheduler_available = True
     harness.start_incarnation()
     harness.run_for(2)
     assert list_busy_nodes(harness) == list(harness.nodes)
     assert len(harness.starts) == NODE_COUNT
+
+
+def test_nodes_extend_their_leases_for_at_most_the_outage_limit(harness):
+    harness.is_scheduler_available, harness.pilot.is_paused = False, True
+    harness.run_for(TIMEOUTS.outage_limit_s + TIMEOUTS.node_lease_s + 0.2)
+    assert list_busy_nodes(harness) == []
+
+
+@pytest.mark.parametrize("outage_s", [0, TIMEOUTS.outage_limit_s / 2])
+@pytest.mark.parametrize("reaches_permits", [True, False])
+def test_task_of_a_node_that_reaches_only_the_file_system_is_repeated_after_its_end(
+    outage_s, reaches_permits
+):
+    harness = Harness(slots=1)
+    harness.submit(create_task(1000))
+    harness.grant("n0")
+    harness.run_for(3)
+    harness.is_scheduler_available, harness.pilot.is_paused = False, True
+    harness.run_for(outage_s)
+    harness.is_scheduler_available = harness.nodes["n0"].is_partitioned = True
+    harness.start_incarnation()
+    harness.pilot.reaches_permits = reaches_permits
+    harness.grant("n1")
+    started_at_s = harness.now_s
+    harness.run_until(lambda: len(harness.starts) == 2)  # `record_start` checks for an overlap.
+    assert (harness.now_s - started_at_s < TIMEOUTS.outage_limit_s) == reaches_permits

@@ -258,6 +258,8 @@ def test_pause_of_the_pilot_releases_no_node():
 def test_node_leases_are_renewed_until_the_outage_limit():
     harness = start_harness(create_task(100))
     harness.is_scheduler_available = False
+    for node in harness.nodes.values():
+        node.reaches_permits = False
     harness.run_for(TIMEOUTS.outage_limit_s)
     assert list_outcomes(harness, 1) == ["running"]
     harness.run_for(TIMEOUTS.node_lease_s + 1)
@@ -267,7 +269,7 @@ def test_node_leases_are_renewed_until_the_outage_limit():
 def test_task_that_a_longer_outage_has_killed_runs_again_and_gets_one_result():
     harness = start_harness(create_task(100), node_count=1)
     harness.is_scheduler_available = False
-    harness.run_for(TIMEOUTS.outage_limit_s + TIMEOUTS.node_lease_s + 1)
+    harness.run_for(2 * TIMEOUTS.outage_limit_s + TIMEOUTS.node_lease_s + 1)
     assert not harness.nodes["n0"].processes
     harness.is_scheduler_available = True
     harness.revoke("n0")

@@ -49,7 +49,7 @@ class CancellationHarness(Harness):
 
 def inject_fault(harness, generator, can_lose_nodes):
     name = generator.choice(list(harness.nodes))
-    match generator.randrange(11 if can_lose_nodes else 9):
+    match generator.randrange(12 if can_lose_nodes else 9):
         case 0:
             harness.start_incarnation(is_predecessor_killed=generator.random() < 0.5)
         case 1:
@@ -75,6 +75,8 @@ def inject_fault(harness, generator, can_lose_nodes):
             harness.nodes[name].is_partitioned = generator.random() < 0.7
         case 10:
             harness.is_scheduler_available = generator.random() < 0.6
+        case 11:
+            generator.choice([harness.pilot, harness.nodes[name]]).reaches_permits = generator.random() < 0.5
 
 
 def grant_clean_nodes(harness):

@@ -111,7 +111,24 @@ class CloseContainment(Message):
     kind: OutcomeKind
 
 
+class CheckLeasePermit(Message):
+    """If the grant of `epoch` has its permit, the result is `Fence.handle_lease_permit`."""
+
+    queue_id: str
+    epoch: int
+    requested_at_s: float
+
+
 ContainmentEffect = (
     OpenContainment | StartProcess | KillAttempt | SetTimeLimits | SignalProcesses | CloseContainment
 )
-Effect = SendReport | SendToPilot | SetKillTimer | SpoolOutcome | DeleteOutcome | RunHooks | ContainmentEffect
+Effect = (
+    SendReport
+    | SendToPilot
+    | SetKillTimer
+    | SpoolOutcome
+    | DeleteOutcome
+    | RunHooks
+    | CheckLeasePermit
+    | ContainmentEffect
+)

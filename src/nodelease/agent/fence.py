@@ -9,6 +9,7 @@ from collections.abc import Hashable, Iterable
 
 from nodelease.agent.effects import (
     RANK_ATTEMPT_ID,
+    CheckLeasePermit,
     CloseContainment,
     Effect,
     KillAttempt,
@@ -153,7 +154,7 @@ class Fence:
         ownership = self._get_live_ownership()
         if ownership is not None and ownership.close_kind is None:
             times_s += (ownership.lease_until_s, ownership.end_at_s, ownership.kill_at_s)
-            times_s.append(ownership.postponement_at_s)
+            times_s += (ownership.postponement_at_s, ownership.permit_check_at_s)
             if self._suspended_at_s is None:
                 times_s += (attempt.time_out_at_s for attempt in ownership.running.values())
             if not ownership.is_signalled:
@@ -169,7 +170,7 @@ class Fence:
         self._apply_deadlines(now_s)
         if isinstance(message, RenewNode):
             if (ownership := self._get_current_ownership(message.epoch)) and ownership.is_active:
-                ownership.lease_until_s = max(ownership.lease_until_s, message.lease_until_s)
+                ownership.renew_lease(message.lease_until_s)
             return self._finish_step(now_s)
         previous_epoch = self.epoch
         if isinstance(message, Grant):
@@ -198,6 +199,12 @@ class Fence:
         elif (reason := self._apply_command(peer, message, now_s)) is not None:
             attempt_id = message.attempt_id if isinstance(message, Launch) else None
             self._reject(peer, message.authority, reason, attempt_id)
+        return self._finish_step(now_s)
+
+    def handle_lease_permit(self, check: CheckLeasePermit, now_s: float) -> list[Effect]:
+        self._apply_deadlines(now_s)
+        if (ownership := self._get_pilot_ownership(check.epoch)) is not None and ownership.close_kind is None:
+            ownership.extend_lease(check.requested_at_s)
         return self._finish_step(now_s)
 
     def handle_disconnect(self, peer: Hashable) -> None:
@@ -441,6 +448,7 @@ class Fence:
             if reason is not None:
                 self._reject(peer, attach.authority, reason)
                 return
+            ownership.lease_timeouts = attach.lease_timeouts
         outcomes = self._delivery.open_session(peer, attach.queue_id)
         unsaved = self._delivery.list_unsaved_attempts(epoch)
         answer = Attached(epoch, self._boot_id, now_s, "draining" if unsaved else "ended", unsaved, outcomes)
@@ -473,7 +481,7 @@ class Fence:
         if ownership.end_reason is not None:
             return "ended"
         if isinstance(command, RenewLease):
-            ownership.lease_until_s = max(ownership.lease_until_s, command.lease_until_s)
+            ownership.renew_lease(command.lease_until_s)
             saved = [(key, attempt.saved_s) for key, attempt in ownership.running.items() if attempt.saved_s]
             self._send(peer, LeaseExtended(command.authority.epoch, now_s, saved))
         elif isinstance(command, Cancel):
@@ -565,6 +573,9 @@ class Fence:
             if ownership.close_kind is None or not is_postponed:
                 self._kernel_kill_at_s = ownership.kernel_kill_at_s
                 self._effects.append(SetKillTimer(self._kernel_kill_at_s))
+        if ownership is not None and ownership.close_kind is None and now_s >= ownership.permit_check_at_s:
+            ownership.permit_checked_at_s = now_s
+            self._effects.append(CheckLeasePermit(ownership.grant.queue_id, ownership.grant.epoch, now_s))
         if self._pending_hooks is not None and (
             self._ownership is None or self._ownership.is_revoked_and_empty
         ):

@@ -16,7 +16,7 @@ from nodelease.agent.effects import (
 )
 from nodelease.gpus import create_gpu_variables
 from nodelease.protocol.attempts import AttemptId, Authority, Launch, Outcome, OutcomeKind, RejectReason
-from nodelease.protocol.message import Command
+from nodelease.protocol.message import Command, LeaseTimeouts
 from nodelease.protocol.node import (
     EndReason,
     Grant,
@@ -45,6 +45,8 @@ SLOW_LOG_THRESHOLD_S = 2.0
 MAX_CHARGED_START_DELAY_S = 1.0  # A longer delay of a Grant does not count toward its command's walltime.
 # Covers the rounding of the estimate, and an exit without the agent's parallel release, which is slower.
 TEARDOWN_MARGIN_FACTOR = 4.0
+PERMIT_CHECK_FRACTION = 0.4  # Of `node_lease_s`. More remains of a lease that the leader or the pilot renews.
+PERMIT_RETRY_FRACTION = 0.1
 MAX_NODE_LIST_LENGTH = 131_000  # execve fails if one variable exceeds 128 KiB.
 
 
@@ -65,6 +67,9 @@ class Ownership:
         self.version = grant.version
         self.end_by_s = grant.end_by_s
         self.lease_until_s = math.inf if grant.lease_until_s is None else grant.lease_until_s
+        self.lease_timeouts: LeaseTimeouts | None = None  # Of the latest `Attach`.
+        self.permit_checked_at_s = -math.inf
+        self._renewed_until_s = self.lease_until_s  # Without the node's own extensions.
         self.running: dict[AttemptId, RunningAttempt] = {}
         self.is_started = False
         self.start_delay_s = 0.0
@@ -142,6 +147,26 @@ class Ownership:
     @property
     def faulty_at_s(self) -> float:
         return max(self.kill_at_s, self.exit_progress_at_s) + EXIT_PROGRESS_TIMEOUT_S
+
+    @property
+    def permit_check_at_s(self) -> float:
+        """When the node tries to extend a lease that nobody renews."""
+        timeouts = self.lease_timeouts
+        if timeouts is None or self.lease_until_s >= self._renewed_until_s + timeouts.outage_limit_s:
+            return math.inf
+        return max(
+            self.lease_until_s - PERMIT_CHECK_FRACTION * timeouts.node_lease_s,
+            self.permit_checked_at_s + PERMIT_RETRY_FRACTION * timeouts.node_lease_s,
+        )
+
+    def renew_lease(self, lease_until_s: float) -> None:
+        self._renewed_until_s = max(self._renewed_until_s, lease_until_s)
+        self.lease_until_s = max(self.lease_until_s, lease_until_s)
+
+    def extend_lease(self, permitted_at_s: float) -> None:
+        if (timeouts := self.lease_timeouts) is not None:
+            limit_s = self._renewed_until_s + timeouts.outage_limit_s
+            self.lease_until_s = max(self.lease_until_s, min(permitted_at_s + timeouts.node_lease_s, limit_s))
 
     def record_teardown_estimate(self, teardown_s: float) -> None:
         """End a loan earlier if its processes may need more than `return_margin_s` to free their memory."""

@@ -32,6 +32,7 @@ from nodelease.agent.containment.pool import ContainmentPool
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.deferral import Deferral
 from nodelease.agent.effects import (
+    CheckLeasePermit,
     CloseContainment,
     DeleteOutcome,
     Effect,
@@ -50,6 +51,7 @@ from nodelease.agent.health import HealthMonitor
 from nodelease.agent.holder_exit import CONFIRMATION_TIMEOUT_S, NOTICE_SIGNAL, HolderExit, poll_until
 from nodelease.agent.hooks import HookRunner
 from nodelease.agent.launcher import Launcher, LaunchListeners
+from nodelease.agent.lease_permits import PermitChecker
 from nodelease.agent.logins import LoginGuard
 from nodelease.agent.output.saver import COPY_TIMEOUT_S, OutputSaver
 from nodelease.agent.output.staging import UnsavedFiles
@@ -117,6 +119,7 @@ class AgentService:
         )
         self._unsaved_records = [record for record in records if record.unsaved is not None]
         self._saver = OutputSaver(self._spool.run_directory, self._handle_rank_error, self._finish_task)
+        self._permits = PermitChecker(name, settings.output_directory, self._handle_lease_permit)
         self._empty_memory_kib = 0  # At the start of the latest grant.
         self._exit_timer: asyncio.TimerHandle | None = None
         self._start_timer: asyncio.TimerHandle | None = None
@@ -263,6 +266,9 @@ class AgentService:
             send_chunk(b"" if output is None else output.inline[offset:])
         else:
             send_chunk(None)
+
+    def _handle_lease_permit(self, check: CheckLeasePermit) -> None:
+        self._apply_effects(self._fence.handle_lease_permit(check, read_clock_s()))
 
     def _handle_disconnect(self, connection: Connection) -> None:
         self._fence.handle_disconnect(connection)
@@ -459,6 +465,8 @@ class AgentService:
                     self._deferral.submit_call(self._record_empty_memory)
                     if self._logins is not None:
                         self._logins.admit_user(effect.user)
+                case CheckLeasePermit():
+                    self._permits.start_check(effect)
                 case RunHooks():
                     self._start_hooks(effect)
                 case _ if self._containment is None:

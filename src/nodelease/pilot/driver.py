@@ -22,6 +22,7 @@ from nodelease.protocol.errors import UnavailableError
 
 COMMIT_TIMEOUT_S = 10.0
 SEAL_WAIT_S = 1.0
+PERMIT_RETRY_INTERVAL_S = 0.5
 
 
 class PilotDriver(ABC):
@@ -60,6 +61,13 @@ class PilotDriver(ABC):
 
     @abstractmethod
     def _apply_effect(self, effect: Send | Connect) -> None: ...
+
+    @abstractmethod
+    async def _open_permit_generation(self) -> bool:
+        """Return whether that call of `LeasePermits` has succeeded, as does the next method."""
+
+    @abstractmethod
+    async def _revoke_permit(self, node: str, epoch: int) -> bool: ...
 
     def get_dispatcher(self) -> Dispatcher:
         if self.core.dispatcher is None or self._has_exited:
@@ -143,6 +151,8 @@ class PilotDriver(ABC):
         dispatcher = self.core.adopt_queue(queue, self.get_allocation(), self._read_clock_s(), pool_spec)
         self._start_task(self.workers.store_specs(storage))
         self._start_task(self._save_snapshots(log, queue))
+        if dispatcher.uses_permits:
+            self._start_task(self._revoke_permits(dispatcher))
         while True:
             self._advance()
             await self.wait_until(lambda: self.core.is_commit_due(dispatcher))
@@ -150,6 +160,17 @@ class PilotDriver(ABC):
             log.capture_if_due(queue, is_pilot_ended=not dispatcher.is_active and not queue.sessions)
             await write_batch(records)
             dispatcher.handle_commit(position)
+
+    async def _revoke_permits(self, dispatcher: Dispatcher) -> None:
+        while not await self._open_permit_generation():
+            await self.wait_until(lambda: False, PERMIT_RETRY_INTERVAL_S)
+        dispatcher.record_opened_generation()
+        while True:
+            await self.wait_until(lambda: bool(dispatcher.unrevoked_sessions))
+            for session in dispatcher.unrevoked_sessions:
+                if await self._revoke_permit(session.record.node, session.record.epoch):
+                    dispatcher.record_revoked_permit(session)
+            await self.wait_until(lambda: False, PERMIT_RETRY_INTERVAL_S)
 
     async def _save_snapshots(self, log: QueueLog, queue: TaskQueue) -> None:
         while True:

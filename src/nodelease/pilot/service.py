@@ -9,6 +9,8 @@ from collections.abc import Callable, Coroutine, Iterator
 from typing import Any, Literal
 
 from nodelease.config import SiteConfig
+from nodelease.file_calls import start_file_call
+from nodelease.lease_permits import LeasePermits
 from nodelease.pilot.agent_links import AgentLinks
 from nodelease.pilot.core import TICK_INTERVAL_S
 from nodelease.pilot.dispatch.dispatcher import Connect, Send
@@ -66,6 +68,7 @@ class PilotService(PilotDriver):
         )
         self._next_advance_s = 0.0
         self._call_count = 0
+        self._permit_error = ""  # The latest, which is logged once.
         self._called_at_s = read_clock_s()
         self._output_request_ids = itertools.count()
         self._output_requests: dict[int, asyncio.Future[bytes | None]] = {}
@@ -162,6 +165,23 @@ class PilotService(PilotDriver):
                     "the agent of %s at %s does not answer; reconnecting", effect.node, effect.address
                 )
             self._agents.connect(effect.node, effect.address, is_stalled=effect.is_stalled)
+
+    async def _open_permit_generation(self) -> bool:
+        return await self._change_permits(lambda permits: permits.open_generation(self._incarnation))
+
+    async def _revoke_permit(self, node: str, epoch: int) -> bool:
+        return await self._change_permits(lambda permits: permits.revoke_permit(node, epoch))
+
+    async def _change_permits(self, change: Callable[[LeasePermits], None]) -> bool:
+        permits = LeasePermits(self._config.output_directory, self.get_allocation().queue_id)
+        try:
+            await start_file_call(lambda: change(permits))
+        except OSError as error:
+            if (text := error.strerror or str(error)) != self._permit_error:
+                _logger.warning("the tasks of a lost node will wait for outage_limit_s: %s", error)
+            self._permit_error = text
+            return False
+        return True
 
     def _handle_scheduler_message(self, message: SchedulerToPilot) -> None:
         if isinstance(message, LeaseRenewed):

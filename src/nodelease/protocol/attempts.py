@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from nodelease.protocol.identifiers import GENERATION_SHIFT
-from nodelease.protocol.message import Command, Message, Part
+from nodelease.protocol.message import Command, LeaseTimeouts, Message, Part
 
 RejectReason = Literal["epoch", "credential", "incarnation", "sequence", "ended", "resources"]
 
@@ -43,6 +43,8 @@ class Attach(Message):
 
     queue_id: str
     authority: Authority
+    # With them, the node extends its lease while it has a permit, for up to `outage_limit_s`.
+    lease_timeouts: LeaseTimeouts | None = None
 
 
 class ResultTarget(Part, frozen=True):

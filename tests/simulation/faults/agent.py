@@ -2,10 +2,12 @@
 
 import math
 from dataclasses import dataclass, field
+from functools import partial
 from typing import cast
 
 from nodelease.agent.containment.channel import CheckExits, RankStarted
 from nodelease.agent.effects import (
+    CheckLeasePermit,
     CloseContainment,
     DeleteOutcome,
     Effect,
@@ -116,6 +118,9 @@ class AgentProcess(Process):
             self._fence.handle_pilot_message(connection, message, self.machine.read_clock_s())
         )
 
+    def _handle_lease_permit(self, check: CheckLeasePermit) -> None:
+        self._apply_effects(self._fence.handle_lease_permit(check, self.machine.read_clock_s()))
+
     def _handle_timer(self) -> None:
         self._timer_at_s = math.inf
         self._receive_messages()
@@ -163,6 +168,9 @@ class AgentProcess(Process):
                     self._send_report(effect.report)
                 case SendToPilot():
                     cast(Connection, effect.peer).send(effect.message)
+                case CheckLeasePermit():  # No partition cuts a node off from the shared file system.
+                    if (self.name, effect.epoch) not in self._site.revoked_permits:
+                        self.call_later(0.01, partial(self._handle_lease_permit, effect))
                 case SpoolOutcome():
                     node.spool[effect.outcome.epoch, effect.outcome.attempt_id] = (
                         effect.queue_id,

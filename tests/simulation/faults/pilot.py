@@ -88,6 +88,13 @@ class PilotProcess(Process, PilotDriver):
             agent = Identity("agent", effect.node)
             Dialer(self._site.network, self, self._identity, agent, self._agent_handler)
 
+    async def _open_permit_generation(self) -> bool:
+        return True
+
+    async def _revoke_permit(self, node: str, epoch: int) -> bool:
+        self._site.revoked_permits.add((node, epoch))
+        return True
+
     def _start(self) -> None:
         self._link.connect(self._site.network, self, self._identity, self._site.replica_names)
         self._start_task(self._recover_and_serve_queue())

@@ -26,6 +26,7 @@ class Site:
     wall_clock_errors_s: tuple[float, ...] = (0.0,)  # A replica draws one at each start.
     min_leadership_step_s: float = 0.5  # Production has 0, which doubles the events of a seed.
     launch_ports: dict[str, Callable[..., None]] = field(default_factory=dict)  # Of the live agents.
+    revoked_permits: set[tuple[str, int]] = field(default_factory=set)  # Nodes and epochs.
 
     @property
     def replica_names(self) -> list[str]:

@@ -87,6 +87,11 @@ class Dispatcher:
         self.held_task_ids = {t.id for t in queue.unfinished_tasks.values() if t.phase == "admitted"}
         self._unlocated_task_ids: set[int] = set()  # Of those, the ones that a lost node may have started.
         self.window = LaunchWindow(queue)
+        # The caller revokes their lease permits, and then calls `record_revoked_permit`.
+        self.unrevoked_sessions: list[Session] = []
+        # The nodes of a cluster inside a batch job do not outlive its head machine.
+        self.uses_permits = not policy.allocation_start_time
+        self._generation_opened_active_s = math.inf
         self._queue_id = allocation.queue_id
         self._incarnation = incarnation
         self._timeouts = timeouts
@@ -237,9 +242,16 @@ class Dispatcher:
         if self.window.handle_commit():
             self._free_slots.mark_all_dirty()
 
+    def record_opened_generation(self) -> None:
+        """No grant from before a restore has a lease permit any more."""
+        self._generation_opened_active_s = self._active_s
+
+    def record_revoked_permit(self, session: Session) -> None:
+        session.permit_stop_active_s = min(session.permit_stop_active_s, self._active_s)
+
     def handle_tick(self, now_s: float, lease_renewed_at_s: float, clock_offset_s: float) -> None:
         """`lease_renewed_at_s` is when the latest confirmed renewal of the pilot lease was sent."""
-        timeouts, leases = self._timeouts, self._leases
+        timeouts, self.unrevoked_sessions = self._timeouts, []
         self._active_s += min(now_s - self.now_s, MAX_TICK_GAP_S)
         self.now_s = now_s
         self._lease_renewed_at_s, self.clock_offset_s = lease_renewed_at_s, clock_offset_s
@@ -250,11 +262,16 @@ class Dispatcher:
             if (is_isolated or self.has_queued_handshakes) and session.unanswered_since_active_s is not None:
                 session.unanswered_since_active_s = self._active_s
             stop_active_s = max(session.scheduler_stop_active_s, session.pilot_stop_active_s)
-            # Both stop times are rounded down to a tick.
-            expiry_active_s = stop_active_s + MAX_TICK_GAP_S + leases.node_lease_s + leases.lease_margin_s
-            if self._active_s > expiry_active_s:
-                self._end_session(session, now_s, have_attempts_started=True)
-            elif now_s >= session.next_probe_s:
+            if stop_active_s < math.inf:
+                permit_stop_active_s = session.permit_stop_active_s
+                if session.record.epoch < self.queue.generation_base:
+                    permit_stop_active_s = self._generation_opened_active_s
+                elif permit_stop_active_s == math.inf and self.is_silent(session):
+                    self.unrevoked_sessions.append(session)
+                if self._has_lease_expired(stop_active_s, permit_stop_active_s):
+                    self._end_session(session, now_s, have_attempts_started=True)
+                    continue
+            if now_s >= session.next_probe_s:
                 self._probe_agent(session, now_s)
         self._replace_stalled_connections()
 
@@ -285,8 +302,18 @@ class Dispatcher:
 
     def _may_unlogged_attempts_run(self) -> bool:
         """After a restore, a node that is cut off runs attempts that the log lacks until its lease ends."""
-        expiry_active_s = MAX_TICK_GAP_S + self._leases.node_lease_s + self._leases.lease_margin_s
-        return self.queue.may_have_unlogged_attempts and self._active_s <= expiry_active_s
+        return self.queue.may_have_unlogged_attempts and not self._has_lease_expired(
+            0.0, self._generation_opened_active_s
+        )
+
+    def _has_lease_expired(self, stop_active_s: float, permit_stop_active_s: float) -> bool:
+        """Nobody else has renewed it since `stop_active_s`. Both times are rounded down to a tick."""
+        leases = self._leases
+        if self.uses_permits:
+            stop_active_s = min(
+                max(stop_active_s, permit_stop_active_s), stop_active_s + leases.outage_limit_s
+            )
+        return self._active_s > stop_active_s + MAX_TICK_GAP_S + leases.node_lease_s + leases.lease_margin_s
 
     def _list_sessions(self) -> list[Session]:
         return [session for sessions in self._sessions.values() for session in sessions.values()]
@@ -352,7 +379,8 @@ class Dispatcher:
             authority = self._create_authority(session)
             session.attach_sequence = authority.sequence
             session.is_accepting = False
-            self._effects.append(Send(session.record.node, Attach(self._queue_id, authority)))
+            attach = Attach(self._queue_id, authority, self._leases if self.uses_permits else None)
+            self._effects.append(Send(session.record.node, attach))
 
     def _probe_agent(self, session: Session, now_s: float) -> None:
         """Renew the node lease if that is allowed, and otherwise ask for the state of the session."""

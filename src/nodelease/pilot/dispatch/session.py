@@ -48,6 +48,7 @@ class Session:
     # The scheduler, and every incarnation of this pilot, have stopped renewing the node lease by these times.
     scheduler_stop_active_s: float = math.inf
     pilot_stop_active_s: float = 0.0
+    permit_stop_active_s: float = math.inf  # When the revocation of its permit was complete.
 
     @property
     def is_held_indefinitely(self) -> bool:

@@ -14,6 +14,7 @@ from pathlib import Path
 from nodelease.config import SiteConfig
 from nodelease.directory_markers import list_shared_directories, require_mounted_directory
 from nodelease.file_calls import start_file_call
+from nodelease.lease_permits import LeasePermits
 from nodelease.output_files import RUN_LOG_PATTERN, delete_output_directory
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.entities import Run
@@ -170,6 +171,7 @@ def _delete_mounted_queue_files(config: SiteConfig, queue_id: str) -> bool:
 
 
 def _delete_queue_files(config: SiteConfig, queue_id: str) -> None:
+    LeasePermits(config.output_directory, queue_id).delete_permits()
     if config.archive_directory is not None:
         pattern = re.compile(rf"{re.escape(queue_id)}\.(segment)?[0-9]+\.[0-9]+")
         for name in filter(pattern.fullmatch, os.listdir(config.archive_directory)):

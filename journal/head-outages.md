@@ -1,0 +1,40 @@
+# Tasks through an outage of all head machines
+
+## Problem
+
+Only the leader and the pilot renewed a node's lease. If both were down for 30 s, as in a reboot or a power cut of the head rack,
+every running task of the site was killed, although each of the two failures alone is survived for 10 minutes.
+
+The node cannot simply wait. To it, that outage looks like a partition, after which the pilot runs its tasks elsewhere, and two
+attempts must never overlap. Any fix needs either one timeout for both cases, or a third party that both sides consult.
+
+## Options
+
+Only the last was built. The times follow from the default timeouts.
+
+| Option | A silent node's tasks are queued after | Why not |
+| --- | --- | --- |
+| As before | 48 s | |
+| A lease of `outage_limit_s` | 10 minutes | Nodes fail far more often than all head machines. It is also only a setting |
+| The node extends its lease if its connections were closed or refused | 48 s | A firewall's rejection looks the same, so it is unsafe. A power cut closes nothing |
+| A pilot that shuts down grants a long lease | 48 s | It covers only a planned restart |
+| Other agents as witnesses | 48 s, or 10 minutes if its witnesses failed with it | It needs connections between agents, and a stored set of witnesses that changes with each reclaim. A pilot of one node has none |
+| **A permit on the shared file system** | 48 s, or 10 minutes if the pilot cannot write there | |
+
+## Decision
+
+A node whose lease has under 40% left checks its grant's permit in `output_directory`, and extends the lease from the start of that
+check, for at most `outage_limit_s`. The pilot revokes the permit of a silent node that the scheduler has taken away, and counts the
+lease down only from then. Without a fault, nothing touches the file system but one `mkdir` when a pilot's process starts.
+
+- **A check is `mkdir` and `rmdir`, and a revocation makes that directory non-empty.** Testing for a marker file would be unsafe,
+  because an NFS client caches a missing name for up to a minute. Only the server can answer a removal. This was not run on NFS or Lustre.
+- **A missing mount is safe.** The node creates no parent directory, so it has no permit, and the pilot's revocation fails.
+- **A restore** forgets grants, so its pilot deletes the permits of all earlier generations at once. The model in the tests first
+  lacked that step, and the test of a restore beside a partitioned node found the overlap.
+- **The pilot opts in** through `Attach`, which also carries the timeouts that both sides use. A pilot of release 0.5.0 revokes
+  nothing, and its nodes extend nothing. Agents are upgraded last, so no such process succeeds one whose nodes use permits.
+- A cluster inside one Slurm job uses no permits, because the next job relies on the short lease.
+
+The same rule keeps a long notice alive while the pilot is down. If the file server restarts together with the head machines,
+the tasks still end after `node_lease_s`.

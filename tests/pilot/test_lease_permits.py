@@ -1,0 +1,58 @@
+"""The permits with which nodes extend their own leases, on a real file system."""
+
+import pytest
+
+from nodelease.directory_markers import write_site_id
+from nodelease.lease_permits import LeasePermits
+from nodelease.protocol.identifiers import GENERATION_SHIFT
+
+RESTORED_EPOCH = (1 << GENERATION_SHIFT) + 5
+
+
+@pytest.fixture
+def permits(tmp_path):
+    write_site_id([tmp_path])
+    permits = LeasePermits(str(tmp_path), "queue")
+    permits.open_generation(1)
+    return permits
+
+
+def has_permit(permits, node, epoch):
+    try:
+        permits.require_permit(node, epoch)
+    except OSError:
+        return False
+    return True
+
+
+def test_revocation_ends_one_permit_and_outlives_its_process(permits):
+    assert has_permit(permits, "a", 5)
+    for incarnation in (2, 3):
+        permits.revoke_permit("a", 5)
+        permits.open_generation(incarnation)
+        assert [has_permit(permits, *grant) for grant in [("a", 5), ("a", 6), ("b", 5)]] == [
+            False,
+            True,
+            True,
+        ]
+
+
+def test_restore_ends_the_permits_of_all_earlier_grants(permits):
+    permits.open_generation(RESTORED_EPOCH)
+    assert not has_permit(permits, "a", 5)
+    assert has_permit(permits, "a", RESTORED_EPOCH)
+
+
+def test_deleted_queue_has_no_permit(permits):
+    permits.revoke_permit("a", 5)
+    permits.delete_permits()
+    assert not has_permit(permits, "a", 5)
+
+
+def test_machine_without_the_mount_neither_has_nor_revokes_a_permit(tmp_path):
+    permits = LeasePermits(str(tmp_path), "queue")
+    with pytest.raises(OSError, match="not mounted"):
+        permits.open_generation(1)
+    with pytest.raises(FileNotFoundError):
+        permits.revoke_permit("a", 5)
+    assert not has_permit(permits, "a", 5)
