@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: install demo test test-release lint benchmark
+.PHONY: install demo test test-release lint benchmark benchmark-scale
 
 # An editable install has no bytecode, and with PYTHONDONTWRITEBYTECODE every process would compile it again.
 install: .venv/installed
@@ -60,3 +60,7 @@ benchmark: install
 	-$(BIN)/python benchmarks/slurm_transfer.py $(CLUSTER_OPTIONS) --samples $(RESULTS)/samples.jsonl
 	@$(BIN)/python benchmarks/report.py $(RESULTS)/samples.jsonl
 	@tail -n +1 $(RESULTS)/*.txt
+
+# About 20 minutes on 32 cores with 64 GB. ARGS=--help lists the options for a smaller machine.
+benchmark-scale: install
+	$(BIN)/python benchmarks/size_targets.py $(ARGS)

@@ -25,7 +25,15 @@ from nodelease.config import SiteConfig, load_site_config
 from nodelease.daemon import run_daemon
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, Outcome, OutcomeKind, Output
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, SchedulerToAgent
+from nodelease.protocol.node import (
+    AgentHello,
+    Grant,
+    NodeDescription,
+    NodeReport,
+    Probe,
+    ProgramAnswer,
+    SchedulerToAgent,
+)
 from nodelease.protocol.version import VERSION
 from nodelease.scheduler.service.garbage_collection import run_collections
 from nodelease.transport.connection import Connection, Handler
@@ -87,32 +95,32 @@ class ModelAgent(TimerNode):
             uuid.uuid4().hex, NodeDescription(address, slots, labels=MODEL_LABELS, version=VERSION)
         )
         super().__init__(Fence(name, self._hello.boot_id, self._hello.description, config.timeouts))
-        self._config, self._name, self._writer = config, name, writer
+        self._config, self.name, self._writer = config, name, writer
         self._loop = asyncio.get_running_loop()
         self._is_loan = False  # Of the latest grant.
         self._link = LeaderLink(self._hello, SchedulerToAgent, self.handle_scheduler_message)
-        self._identity = Identity("agent", name)
-        self._client_context = create_context(config.tls_directory, self._identity, is_server=False)
-
-    async def run(self, pool: HandshakePool, *, accepts_pilots: bool) -> None:
-        if accepts_pilots:
-            await self._listen_for_pilots()
-        await self._link.run(self._config.scheduler, self._client_context, pool)
-
-    async def _listen_for_pilots(self) -> None:
-        handler = Handler(
+        self.scheduler_handler = self._link._handler
+        self.pilot_handler = Handler(
             PilotCommand, lambda _: None, self.handle_pilot_message, self.fence.handle_disconnect
         )
+
+    async def run(self, pool: HandshakePool) -> None:
+        tls_directory, identity = self._config.tls_directory, Identity("agent", self.name)
         await start_listener(
             self._hello.description.address,
-            create_context(self._config.tls_directory, self._identity, is_server=True),
-            lambda peer: handler if peer.role == "service" else None,
+            create_context(tls_directory, identity, is_server=True),
+            lambda peer: self.pilot_handler if peer.role == "service" else None,
         )
+        context = create_context(tls_directory, identity, is_server=False)
+        await self._link.run(self._config.scheduler, context, pool)
 
     def handle_scheduler_message(self, message: SchedulerToAgent) -> None:
         if isinstance(message, Grant):
             self._is_loan = message.is_loan
-        super().handle_scheduler_message(message)
+        if isinstance(message, Probe) and message.program_query:
+            self._link.send(ProgramAnswer(message.program_query.id, ""))
+        else:
+            super().handle_scheduler_message(message)
 
     def finish_processes(self) -> None:
         self.end_processes(self.epoch, list(self.processes), "exited")
@@ -134,7 +142,7 @@ class ModelAgent(TimerNode):
         owner, variant, duration_text = start.command.argv[PROBE_ARGUMENTS]
         is_rank = start.attempt_id == RANK_ATTEMPT_ID
         task_id, attempt = (-1, 1) if is_rank else (start.attempt_id.task_id, start.attempt_id.attempt)
-        record = Record("start", read_clock_s(), self._name, owner, self.epoch, task_id, attempt, "")
+        record = Record("start", read_clock_s(), self.name, owner, self.epoch, task_id, attempt, "")
         self._writer.add_record(record, "start", start.command.environment["NODELEASE_OWNER"])
         duration_s = TIMER_RESOLUTION_S if self._writer.is_finished else float(duration_text)
         return ModelProcess(record, 3 if variant == "fails" else 0, self._loop.call_later(duration_s, finish))
@@ -153,37 +161,33 @@ class ModelAgent(TimerNode):
         return Outcome(attempt_id, record.epoch, kind, exit_code, read_clock_s() - record.time_s, stdout)
 
     def report_overlap(self, description: str) -> None:
-        record = Record("overlap", 0.0, self._name, "", self.epoch, -1, 0, "")
+        record = Record("overlap", 0.0, self.name, "", self.epoch, -1, 0, "")
         self._writer.add_record(record, "overlap", description)
 
 
+def exit_on_exception(loop: asyncio.AbstractEventLoop, context: dict[str, object]) -> None:
+    loop.default_exception_handler(context)
+    os._exit(1)
+
+
+async def finish_tasks(writer: RecordWriter, agents: list[ModelAgent]) -> None:
+    await writer.wait_for_finish()
+    for agent in agents:
+        agent.finish_processes()
+        await asyncio.sleep(0)
+
+
 def run_model_agents(
-    site_config_path: Path,
-    addresses: Mapping[str, str],
-    slots: int,
-    evidence_directory: Path,
-    *,
-    accepts_pilots: bool = True,
+    site_config_path: Path, addresses: Mapping[str, str], slots: int, evidence_directory: Path
 ) -> None:
     """Serve the nodes in `addresses` until SIGTERM. An unhandled exception ends the process."""
     config, writer = load_site_config(site_config_path), RecordWriter(evidence_directory)
-
-    def exit_on_exception(loop: asyncio.AbstractEventLoop, context: dict[str, object]) -> None:
-        loop.default_exception_handler(context)
-        os._exit(1)
-
-    async def finish_tasks(agents: list[ModelAgent]) -> None:
-        await writer.wait_for_finish()
-        for agent in agents:
-            agent.finish_processes()
-            await asyncio.sleep(0)
 
     async def serve_agents() -> None:
         asyncio.get_running_loop().set_exception_handler(exit_on_exception)
         agents = [ModelAgent(config, name, address, slots, writer) for name, address in addresses.items()]
         # One thread. On the event loop, a replica's restart would stall all these agents for seconds.
         pool = HandshakePool(len(os.sched_getaffinity(0)))
-        runs = (agent.run(pool, accepts_pilots=accepts_pilots) for agent in agents)
-        await asyncio.gather(finish_tasks(agents), run_collections(), *runs)
+        await asyncio.gather(finish_tasks(writer, agents), run_collections(), *(a.run(pool) for a in agents))
 
     run_daemon(serve_agents)

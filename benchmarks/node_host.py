@@ -48,6 +48,9 @@ class ProcessGroup:
             elif process.exitcode is not None:
                 raise NodeleaseError(f"process {name} ended with exit code {process.exitcode}")
 
+    def list_pids(self) -> list[int]:
+        return [process.pid for process in self._processes.values()]
+
     def close(self) -> None:
         for process in self._processes.values():
             process.terminate()

@@ -16,7 +16,9 @@ from shift import LARGE_REQUEST_PROBABILITY, MAX_REQUEST_NODES, MIN_REQUEST_NODE
 
 from nodelease import AsyncClient
 from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import UnavailableError
 from nodelease.verify.history import UrgentCall
+from nodelease.verify.workload import Workload
 
 BEAMLINE_COUNT = 36
 WALLTIME_S = 60.0
@@ -57,29 +59,51 @@ def create_shift(
         yield Request(delay_s, node_count, agent_kind, generator.uniform(0.5, 1.5))
 
 
-def send_requests(config_path: Path, requests: Sequence[Arguments]) -> list[UrgentCall]:
-    """Return the calls with their answers. A single process would be the bottleneck after a failover."""
-    started_at_s = read_clock_s() + SENDER_START_S
+def create_calls(workload: Workload, requests: Sequence[Request], deadline_s: float) -> list[Arguments]:
+    arguments = []
+    for number, request in enumerate(requests, len(workload.history.urgent_calls) + 1):
+        call = UrgentCall(f"scan{number}", request.node_count, deadline_s, 0.0)
+        arguments.append((request, call, workload.evidence.create_command(call.owner, request.duration_s)))
+    return arguments
+
+
+def send_requests(
+    config_path: Path, requests: Sequence[Arguments], started_at_s: float
+) -> tuple[list[UrgentCall], list[float]]:
+    """Return the calls with their answers, and how late each was sent.
+
+    The senders need `SENDER_START_S` before `started_at_s`. One would be the bottleneck after a failover.
+    """
     send_share = functools.partial(_send_share, config_path, started_at_s)
     with ProcessPoolExecutor(SENDER_COUNT, multiprocessing.get_context("spawn")) as executor:
         shares = list(executor.map(send_share, [requests[i::SENDER_COUNT] for i in range(SENDER_COUNT)]))
-    return [shares[index % SENDER_COUNT][index // SENDER_COUNT] for index in range(len(requests))]
+    calls = [shares[index % SENDER_COUNT][0][index // SENDER_COUNT] for index in range(len(requests))]
+    return calls, [lag_s for _, lags_s in shares for lag_s in lags_s]
 
 
-def _send_share(config_path: Path, started_at_s: float, requests: Sequence[Arguments]) -> list[UrgentCall]:
+def _send_share(
+    config_path: Path, started_at_s: float, requests: Sequence[Arguments]
+) -> tuple[list[UrgentCall], list[float]]:
+    lags_s = []
+
     async def send_request(
         client: AsyncClient, request: Request, call: UrgentCall, command: tuple[str, ...]
     ) -> None:
-        answer = await client.request_urgent(
-            command,
-            id=call.id,
-            nodes=call.node_count,
-            deadline_s=call.deadline_s,
-            walltime_s=WALLTIME_S,
-            grace_s=0.0,
-            labels={"agent": request.agent_kind},
-            working_directory="/",
-        )
+        lags_s.append(read_clock_s() - call.sent_at_s)
+        try:
+            answer = await client.request_urgent(
+                command,
+                id=call.id,
+                nodes=call.node_count,
+                deadline_s=call.deadline_s,
+                walltime_s=WALLTIME_S,
+                grace_s=0.0,
+                labels={"agent": request.agent_kind},
+                working_directory="/",
+            )
+        except UnavailableError as error:
+            call.answered_at_s, call.reason = read_clock_s(), str(error)
+            return  # The call stays pending, which fails the gate.
         call.answered_at_s = read_clock_s()
         call.status, call.nodes, call.reason = answer.status, answer.nodes, answer.reason
         call.secured_node_count = answer.secured_node_count
@@ -96,4 +120,4 @@ def _send_share(config_path: Path, started_at_s: float, requests: Sequence[Argum
 
     gc.freeze()
     asyncio.run(send_all_requests())
-    return [call for _, call, _ in requests]
+    return [call for _, call, _ in requests], lags_s

@@ -24,7 +24,7 @@ from command_line import create_parser, parse_count, run_main
 from evidence_stream import check_remote_attempts, run_collector, wait_for_last_records
 from node_host import ProcessGroup
 from scale import Site, add_site_options, check_remote_options, open_site, summarize_times
-from scale_requests import Request, create_shift, create_storm, send_requests
+from scale_requests import SENDER_START_S, Request, create_calls, create_shift, create_storm, send_requests
 from scale_run import read_leader_metrics, wait_for_nodes
 from scale_workload import ScaleWorkload
 
@@ -93,13 +93,11 @@ def create_requests(line: str, node_count: int) -> tuple[list[Request], float]:
 def run_phase(line: str, workload: ScaleWorkload, site: Site, options: argparse.Namespace) -> Phase:
     """Print the figures that need no evidence."""
     requests, duration_s = create_requests(line, options.nodes)
-    history, client, arguments = workload.history, workload.client, []
-    for number, request in enumerate(requests, len(history.urgent_calls) + 1):
-        call = UrgentCall(f"scan{number}", request.node_count, options.deadline, 0.0)
-        arguments.append((request, call, workload.evidence.create_command(call.owner, request.duration_s)))
+    history, client = workload.history, workload.client
+    arguments = create_calls(workload, requests, options.deadline)
     term, before = client.get_status().term, read_leader_metrics(site.config_path)
     started_at_s, start_time = read_clock_s(), time.time()
-    calls = send_requests(site.config_path, arguments)
+    calls, _ = send_requests(site.config_path, arguments, started_at_s + SENDER_START_S)
     time.sleep(max((calls[0].sent_at_s if calls else started_at_s) + duration_s - read_clock_s(), 0.0))
     history.urgent_calls += calls
     status, after = client.get_status(), read_leader_metrics(site.config_path)

@@ -8,9 +8,10 @@ import argparse
 import itertools
 import math
 import random
+import threading
 import time
 from bisect import bisect_right
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -37,17 +38,29 @@ ARRAYS_PER_SUBMISSION = 40  # The tasks of one array have one duration and one v
 POLL_INTERVAL_S = 2.0
 POLLS_PER_ROUND = 10  # In which every pilot's queue is read once.
 SUBMITTER_COUNT = 8
+ORDERED_JOB_COUNT = 100  # Later jobs are submitted in parallel, so their two kinds may not alternate.
 
 
 class ScaleWorkload(Workload):
-    def __init__(self, options: argparse.Namespace, config_path: Path, evidence_directory: Path) -> None:
+    def __init__(
+        self,
+        options: argparse.Namespace,
+        config_path: Path,
+        evidence_directory: Path,
+        node_names: Sequence[str] = (),
+    ) -> None:
         # An array of failing tasks would look like a fault of the node that runs it.
         weights = {variant: weight for variant, weight in VARIANT_WEIGHTS.items() if variant != "fails"}
         super().__init__(
-            config_path, evidence_directory, task_duration_s=options.task_duration, variant_weights=weights
+            config_path,
+            evidence_directory,
+            task_duration_s=options.task_duration,
+            variant_weights=weights,
+            node_names=node_names,
         )
         self.loan_counts: list[tuple[float, int]] = []  # The nodes on loan, by time.
         self._options = options
+        self._job_lock, self._has_jobs = threading.Lock(), True
         self._slot_counts: dict[str, int] = {}
         self._job_numbers, self._poll_numbers = itertools.count(), itertools.count()
         self._batch_node_count = math.ceil(BATCH_NODE_FRACTION * options.nodes)
@@ -70,7 +83,7 @@ class ScaleWorkload(Workload):
             self._slot_counts[name] = size * self.slots
         with ThreadPoolExecutor(SUBMITTER_COUNT) as executor:
             list(executor.map(self._submit_first_tasks, self.pilots))
-        self._submit_jobs(client, options.jobs + 1)
+        self._submit_jobs(client, options.jobs)
         # A node above a pilot's `nodes` would be spare for the waiting job, and then nothing is lent.
         for index, (name, size) in enumerate(zip(self.pilots, sizes, strict=True)):
             if real_count := len(real_nodes[index :: len(sizes)]):
@@ -98,7 +111,7 @@ class ScaleWorkload(Workload):
                 function(client)
 
     def _submit_jobs(self, client: Client, job_count: int) -> None:
-        for number in itertools.islice(self._job_numbers, job_count):
+        def submit_job(number: int) -> None:
             node_count, duration_s = self._batch_node_count, self._options.job_duration
             if number % 2:
                 duration_s *= SHORT_JOB_DURATION_FRACTION
@@ -113,6 +126,12 @@ class ScaleWorkload(Workload):
                 labels=MODEL_LABELS,
                 working_directory="/",
             )
+
+        numbers = list(itertools.islice(self._job_numbers, job_count))
+        for number in numbers[:ORDERED_JOB_COUNT]:
+            submit_job(number)
+        with ThreadPoolExecutor(SUBMITTER_COUNT) as executor:
+            list(executor.map(submit_job, numbers[ORDERED_JOB_COUNT:]))
 
     def _submit_first_tasks(self, pilot: str) -> None:
         """The first task of each slot is cut at a random point, so the ends are spread from the start."""
@@ -154,8 +173,10 @@ class ScaleWorkload(Workload):
         accepted_ids += (id for first, last in receipt.id_ranges for id in range(first, last + 1))
 
     def _refill_queues(self, client: Client) -> None:
-        waiting_count = client.get_status().job_counts.get("queued", 0)
-        self._submit_jobs(client, max(self._options.jobs - waiting_count, 0))
+        with self._job_lock:
+            if self._has_jobs:
+                waiting_count = client.get_status().job_counts.get("queued", 0)
+                self._submit_jobs(client, max(self._options.jobs - waiting_count, 0))
         for name in self.pilots[next(self._poll_numbers) % POLLS_PER_ROUND :: POLLS_PER_ROUND]:
             pilot = client.get_pilot(name)
             if loaned_slot_s := pilot.loaned_node_count * self.slots * POLLS_PER_ROUND * POLL_INTERVAL_S:
@@ -183,8 +204,13 @@ class ScaleWorkload(Workload):
                 self._ended_loans.append((*key, listed_at_s, return_at_s))
 
     def stop_submitting(self) -> None:
-        """The waiting jobs are cancelled, the last first. Otherwise each would run, as a finished probe."""
         super().stop_submitting()
+        self.stop_jobs()
+
+    def stop_jobs(self) -> None:
+        """Cancel the waiting jobs, the last first. Otherwise each would run, as a finished probe."""
+        with self._job_lock:
+            self._has_jobs = False
         job_ids = [job.id for job in reversed(self.client.list_jobs()) if job.state == "queued"]
         with ThreadPoolExecutor(SUBMITTER_COUNT) as executor:
             list(executor.map(self.client.cancel_job, job_ids))

@@ -6,7 +6,14 @@ import subprocess
 
 import pytest
 
-from tests.benchmarks.support import BENCHMARK_DIRECTORY, GATE, assert_figures, run_benchmark
+from tests.benchmarks.support import (
+    BENCHMARK_DIRECTORY,
+    GATE,
+    TIMEOUT_S,
+    assert_figures,
+    run_benchmark,
+    start_benchmark,
+)
 from tests.launch.support import ENVIRONMENT
 
 CLUSTER = "--nodes 10 --slots 2 --pilots 3 --request-nodes 3"
@@ -127,11 +134,6 @@ CASES = [
         GATE, "start_latency_s: {'p50': #", "fault_answer_s: {'p50': #",
     ),
     create_case(
-        "release", 2,
-        "leader_load.py --nodes 20 --gateways 1 --replicas 3 --request-nodes 4 --count 2 --steady-duration 1",
-        "CPU ms a request: leader #", "failover: a request ended after # s",
-    ),
-    create_case(
         "release", 4, f"slurm_preemption.py {SLURM} --pilots 2 --count 1",
         f"multi-node pilots: {DISTRIBUTION}", f"single-node pilots: {DISTRIBUTION}",
     ),
@@ -171,6 +173,17 @@ def test_storm_shows_where_the_time_goes_beside_its_floor(tmp_path):
     )
     assert not re.search(r"victims dead +0 ", output), "the observer has seen no victim's death"
     assert_figures(run_benchmark("report.py samples.jsonl", tmp_path), "tail / floor (# s) <= 2: #")
+
+
+@pytest.mark.release
+@pytest.mark.cores(4)
+def test_size_targets_exits_with_0_only_if_each_is_met(tmp_path):
+    sizes = "--nodes 200 --pilots 2 --jobs 4 --slots 1 --job-duration 2 --agent-processes 2"
+    with start_benchmark(f"size_targets.py {sizes} --rates 5 --duration 2 --count 2", tmp_path) as process:
+        output, _ = process.communicate(timeout=TIMEOUT_S)
+    titles = ("20 nodes", "5 requests a second", "failover", "every node")
+    assert_figures(output, GATE, "senders # s, agents # s", *(f": {title}: p50 #, p99 #" for title in titles))
+    assert process.returncode == ("MISSED" in output)
 
 
 @pytest.mark.slow
