@@ -26,6 +26,8 @@ clients were told of its success. Only the record is lost.
   marker, and only the receipt can settle it. No message changed: a pilot of 0.5.0 fails such an attempt.
 - **A restore repeats attempt names.** An older backup's attempt can empty `ID.1`, which a newer backup has recorded as a staged
   success. The node now deletes that name's markers first, and the publisher always requires the marker or the receipt.
+- **Ids alone do not name a task.** The copy of a local cluster's directory has the same queue and issues the same ids, so another command
+  succeeded with the first one's result. The receipt also has a digest of the task. That of its submission would refuse a resubmitted task.
 - **rename(2) replaces an empty directory,** so the publisher looks first.
 - **A task can copy or link a receipt** with `cp -a`, `-al` or `-as`. The receipt is therefore a new file, written just before the rename.
 

@@ -30,7 +30,7 @@ if TYPE_CHECKING:  # Every agent imports this module.
     from nodelease.protocol.tasks import TaskSpec
 
 STAGING_VARIABLE = "NODELEASE_STAGING_DIRECTORY"  # In a task's environment: `DIRECTORY/.attempts-PILOT`.
-RECEIPT_NAME = ".nodelease-result"  # In a published result: "QUEUE_ID ID".
+RECEIPT_NAME = ".nodelease-result"  # In a published result: "QUEUE_ID ID TASK_DIGEST".
 STALE_RETRY_DURATION_S = 1.0
 WRAPPER_ARGUMENT_COUNT = 4
 
@@ -94,8 +94,8 @@ def list_staged_task_ids(staging_directory: str) -> list[int]:
     return sorted({int(match[1]) for match in map(_ATTEMPT_PATTERN.fullmatch, names) if match})
 
 
-def format_receipt(queue_id: str, result_id: int) -> bytes:
-    return f"{queue_id} {result_id}\n".encode()
+def format_receipt(queue_id: str, result_id: int, task_digest: str) -> bytes:
+    return f"{queue_id} {result_id} {task_digest}\n".encode()
 
 
 def read_receipt(result_path: Path) -> bytes:
@@ -112,6 +112,7 @@ def publish_attempt(
     attempt: int,
     original_id: int | None = None,
     marker_suffix: str = "",
+    task_digest: str = "",
     *,
     queue_id: str = "",
 ) -> bool:
@@ -123,7 +124,7 @@ def publish_attempt(
     """
     recorded_path = Path(staging_directory, f"{task_id}.{attempt}")
     target_path = recorded_path.parent.parent / str(original_id or task_id)
-    receipt = format_receipt(queue_id, original_id or task_id) if queue_id else b""
+    receipt = format_receipt(queue_id, original_id or task_id, task_digest) if queue_id else b""
     try:
         try:
             _rename_attempt(recorded_path, target_path, marker_suffix, receipt)

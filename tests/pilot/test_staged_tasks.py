@@ -179,7 +179,7 @@ def test_existing_result_counts_as_published_only_with_the_marker_of_the_attempt
 
 def test_publisher_decodes_the_request_of_a_pilot_from_before_an_upgrade():
     request = msgspec.json.decode(b'{"attempts": [["/out", 1, 2]]}', type=PublicationRequest)
-    assert request.attempts == [("/out", 1, 2, None, "")]
+    assert request.attempts == [("/out", 1, 2, None, "", "")]
 
 
 def test_missing_result_is_a_failure_of_its_node(staged_pilot, tmp_path):

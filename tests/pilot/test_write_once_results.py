@@ -1,22 +1,32 @@
 """A result is written once. The node's and the publisher's steps run here on a real directory."""
 
+import asyncio
 import os
 import random
 import shutil
 import subprocess
 
 import pytest
+from msgspec.structs import replace
 
 from nodelease.agent.containment.attempt_directory import prepare_attempt
-from nodelease.protocol.attempts import ResultTarget
+from nodelease.pilot.dispatch.free_slots import create_launch
+from nodelease.pilot.publisher import Publisher
+from nodelease.pilot.queue.records import Admitted, Ended, Placed
+from nodelease.pilot.queue.submissions import append_tasks
+from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.protocol.attempts import Authority, Outcome, ResultTarget
 from nodelease.protocol.errors import ConflictError, NotFoundError
 from nodelease.protocol.message import Command
+from nodelease.protocol.tasks import Submission, TaskSpec
 from nodelease.result_directories import (
     RECEIPT_NAME,
     STAGING_VARIABLE,
     format_marker_suffix,
     publish_attempt,
+    wrap_command,
 )
+from tests.pilot.test_publisher import InProcessPublisher, MemoryStore
 
 
 def run_attempt(directory, value, queue_id="p-a", epoch=1, task_id=1):
@@ -102,7 +112,7 @@ def test_copy_of_another_result_gets_its_own_receipt(tmp_path, options):
     run_attempt(tmp_path, "second", task_id=2)
     subprocess.run(["cp", "-f", options, f"{tmp_path}/1/.", tmp_path / ".attempts-p/2.1"], check=True)
     publish_result(tmp_path, task_id=2)
-    assert [(tmp_path / name / RECEIPT_NAME).read_text() for name in "12"] == ["p-a 1\n", "p-a 2\n"]
+    assert [(tmp_path / name / RECEIPT_NAME).read_text() for name in "12"] == ["p-a 1 \n", "p-a 2 \n"]
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -134,3 +144,40 @@ def test_random_history_changes_no_result_and_records_no_foreign_one(tmp_path, m
         for (queue_id, task_id), (state, _) in records.items():
             assert state != "succeeded" or values[task_id].startswith(f"{queue_id} stage")
     assert first_values
+
+
+def run_in_new_queue(spec, task_id=1):
+    """Run and publish `spec` in a queue with the id "p-a", and return whether it has adopted a result."""
+    queue, store = TaskQueue(), MemoryStore()
+    append_tasks(queue, Submission(key="key", tasks=[spec] * task_id, working_directory="/"))
+    queue.append(Admitted(task_id))
+    queue.append(Placed(task_id, "node", 1))
+    launch = create_launch(Authority(1, b"", 1, 1), queue.tasks[task_id], queue, "node", "p-a")
+    variables = {"NODELEASE_TASK_ID": str(task_id), "NODELEASE_ATTEMPT": "1"}
+    command = replace(launch.command, environment=launch.command.environment | variables)
+    replacement = prepare_attempt(command, launch.result_target, "p-a", lambda: False)
+    suffix = launch.result_target.marker_suffix
+    queue.append(Ended(Outcome(launch.attempt_id, 1, "exited", 0, 1.0, marker_suffix=suffix)))
+    publisher = Publisher(store, store, queue, "p-a", InProcessPublisher())
+    asyncio.run(publisher.write_batch(queue.take_records()))
+    asyncio.run(publisher.publish_new_attempts())
+    assert queue.get_state(task_id) == "succeeded"
+    return replacement is not None
+
+
+@pytest.mark.parametrize("field", ["command", "array", "environment", "working_directory"])
+def test_other_task_with_the_same_ids_does_not_adopt_a_result(tmp_path, field):
+    """The copy of a local cluster's directory has the same queue, and issues the same task ids."""
+    environment = {STAGING_VARIABLE: str(tmp_path / ".attempts-p")}
+    spec = TaskSpec(command=wrap_command(("fit", "a")), environment=environment)
+    other_values = {
+        "command": wrap_command(("fit", "b")),
+        "array": ((7, 7, 1),),
+        "environment": environment | {"INPUT": "b"},
+        "working_directory": "/other",
+    }
+    assert not run_in_new_queue(spec)
+    assert run_in_new_queue(spec)
+    assert run_in_new_queue(replace(spec, original_ids=((1, 1),), working_directory="/"), task_id=2)
+    with pytest.raises(ValueError, match="without this task's receipt"):
+        run_in_new_queue(replace(spec, **{field: other_values[field]}))

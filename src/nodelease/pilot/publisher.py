@@ -49,7 +49,8 @@ def _describe_attempt(task: TaskStatus) -> StagedAttempt:
     directory, outcome = task.entry.spec.environment[STAGING_VARIABLE], task.history[-1].outcome
     original_id = task.entry.get_original_id(task.id)
     marker_suffix = outcome.marker_suffix if task.is_staged else ""
-    return StagedAttempt(directory, task.id, outcome.attempt_id.attempt, original_id, marker_suffix)
+    digest = task.entry.compute_digest(task.id)
+    return StagedAttempt(directory, task.id, outcome.attempt_id.attempt, original_id, marker_suffix, digest)
 
 
 def _list_markers(task: TaskStatus) -> list[str]:

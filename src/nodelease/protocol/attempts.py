@@ -53,6 +53,7 @@ class ResultTarget(Part, frozen=True):
     result_id: int
     is_restored: bool  # Always False, and ignored. It keeps the field order that release 0.5.0 decodes.
     marker_suffix: str  # See `nodelease.result_directories`.
+    task_digest: str = ""  # For the receipt.
 
 
 class Launch(Message):

@@ -14,6 +14,7 @@ class StagedAttempt(NamedTuple):
     attempt: int
     original_id: int | None = None
     marker_suffix: str = ""  # Empty if the attempt may have no marker.
+    task_digest: str = ""  # For the receipt.
 
 
 class PublicationRequest(Struct):

@@ -26,7 +26,7 @@ def prepare_attempt(
     umask = command.inheritance.umask if command.inheritance else None
     result_path = path.parent.parent / str(target.result_id)
     if os.path.lexists(result_path):
-        if read_receipt(result_path) != format_receipt(queue_id, target.result_id):
+        if read_receipt(result_path) != format_receipt(queue_id, target.result_id, target.task_digest):
             raise ValueError(
                 f"result_directory already has {target.result_id}, without this task's receipt; "
                 "move it away and resubmit, or use another one"

@@ -76,7 +76,12 @@ def create_launch(
     if (argv := get_submitted_command(spec)) != spec.command:
         original_id = entry.get_original_id(task.id)
         marker_suffix = format_marker_suffix(queue_id, authority.epoch)
-        result_target = ResultTarget(original_id or task.id, is_restored=False, marker_suffix=marker_suffix)
+        result_target = ResultTarget(
+            original_id or task.id,
+            is_restored=False,
+            marker_suffix=marker_suffix,
+            task_digest=entry.compute_digest(task.id),
+        )
         command = replace(command, argv=wrap_command(argv, original_id))
     stale_directories = queue.recent_publications.list_result_directories(entry.dependencies)
     if entry.dependencies:

@@ -1,10 +1,12 @@
 """The decoded form of submitted entries, and of the tasks that were admitted."""
 
 import functools
+import hashlib
 import math
 import re
 from typing import Literal, NamedTuple
 
+import msgspec
 from msgspec import Struct
 
 from nodelease.protocol.attempts import Outcome
@@ -88,6 +90,21 @@ class Entry(Struct, frozen=True, eq=False, gc=False):
                 return first + offset
             offset -= max(0, last - first + 1)
         return None
+
+    def compute_digest(self, task_id: int) -> str:
+        """Return what tells a task from another with the same id, in the copy of a local cluster.
+
+        A resubmitted task has its original's digest. Receipts store it, so no release may change it.
+        """
+        command = create_command(self.spec, self.submission)
+        content = (
+            get_submitted_command(self.spec),
+            command.working_directory,
+            sorted(command.environment.items()),
+            command.worker_request,
+            self.get_array_index(task_id),
+        )
+        return hashlib.sha256(msgspec.json.encode(content)).hexdigest()[:16]
 
     def list_original_ranges(self, ids: range) -> list[IdRange]:
         """Return the ids that the tasks `ids` of this entry had before any resubmission."""
