@@ -59,17 +59,18 @@ def test_attempt_with_a_killed_child_fails_and_the_next_succeeds(is_worker):
     assert asyncio.run(run_test()) == [(0, ""), (OOM_EXIT_CODE, SHARED_OOM_REASON), (0, "")]
 
 
-@pytest.mark.parametrize("script", [KILL, f"sh -c {shlex.quote(KILL)}; exit $?"], ids=["main", "wrapper"])
-def test_kill_that_ends_one_task_fails_no_other(script):
+@pytest.mark.parametrize("ending", ["timeout -s KILL 0.01 sleep 600", "kill -9 $$"])
+def test_sigkill_of_another_task_does_not_account_for_the_kill_in_a_pipeline(ending):
     async def run_test():
         async with open_node() as site:
             pilot = await site.grant_to_pilot(1)
-            pilot.launch(1, "touch started; until test -e finish; do sleep 0.01; done")
+            pilot.launch(1, f"touch started; until test -e killed; do sleep 0.01; done; {ending}")
             await site.wait_for_files("started")
-            pilot.launch(2, script)
-            assert (await pilot.receive_outcome(2)).kill_reason == SHARED_OOM_REASON
+            pilot.launch(2, f"{PIPELINE}; touch killed; until test -e finish; do sleep 0.01; done")
+            assert (await pilot.receive_outcome(1)).exit_code in (-9, OOM_EXIT_CODE)
             (site.work_directory / "finish").touch()
-            assert (await pilot.receive_outcome(1)).exit_code == 0
+            outcome = await pilot.receive_outcome(2)
+            assert (outcome.exit_code, outcome.kill_reason) == (OOM_EXIT_CODE, SHARED_OOM_REASON)
 
     asyncio.run(run_test())
 

@@ -34,20 +34,15 @@ class SharedOomKills:
 
     def __init__(self) -> None:
         self._descriptor = os.open(find_counter_path(), os.O_RDONLY)
-        self._attributed_indices: set[int] = set()
 
     def read_count(self) -> int:
         with contextlib.suppress(OSError, IndexError):  # The cgroup is gone, or the kernel has no counter.
             return int(os.pread(self._descriptor, _READ_BYTES, 0).partition(b"\noom_kill ")[2].split()[0])
         return 0
 
-    def check_command(self, first_count: int, exit_code: int) -> bool:
+    def check_command(self, first_count: int) -> bool:
         """Return whether a kill since the `read_count` at a command's start may have hit that command.
 
-        A command that has ended by SIGKILL accounts for one kill, which then fails no other. That is the
-        earliest, because a later one may be the only kill since the start of another command.
+        Another command's death by SIGKILL excuses none, because `timeout -s KILL` causes the same.
         """
-        indices = set(range(first_count, self.read_count())) - self._attributed_indices
-        if indices and exit_code in (-signal.SIGKILL, OOM_EXIT_CODE):
-            self._attributed_indices.add(min(indices))
-        return bool(indices)
+        return self.read_count() > first_count

@@ -149,7 +149,7 @@ class StepProcesses:
                 for _ in range(_MAX_REMAINDER_READS):
                     self._copy_chunk(local_rank, stream, reader)
             self._kill_reason = self._kill_reason or wait.reason
-            if self._oom_kills.check_command(self._first_oom_count, exit_code):
+            if self._oom_kills.check_command(self._first_oom_count):
                 self._kill_reason, exit_code = SHARED_OOM_REASON, exit_code or OOM_EXIT_CODE
             if wait.has_killed_reader:
                 self._channel.send(Output(local_rank, 2, format_loss_notice(KILLED_READER_ERROR)))
