@@ -1,14 +1,18 @@
 import asyncio
 import contextlib
+import json
 import time
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
 from nodelease.protocol.errors import UnavailableError
-from nodelease.scheduler.api import admission, routes
+from nodelease.protocol.resources import Principal
+from nodelease.scheduler.api import admission, frontend
 from nodelease.scheduler.api.admission import AdmissionQueue
+from nodelease.scheduler.api.backend import Answer, ApiCall, Target
+from nodelease.scheduler.api.dispatcher import Dispatcher
 
 COST_S = 0.01
 
@@ -61,16 +65,62 @@ def test_waiting_bodies_of_one_user_are_bounded():
 
 
 @pytest.mark.parametrize("is_connected", [True, False])
-def test_call_is_skipped_if_its_client_disconnected_while_it_waited(is_connected, monkeypatch):
-    monkeypatch.setattr(routes, "Call", lambda *_: AsyncMock())
-    monkeypatch.setattr(routes, "get_principal", lambda _: Mock(user="alice"))
-    monkeypatch.setattr(routes, "get_body_bytes", lambda *_: 0)
-    request, endpoint = AsyncMock(), AsyncMock()
+def test_front_end_skips_a_call_whose_client_disconnected_while_it_waited(is_connected, monkeypatch):
+    monkeypatch.setattr(frontend, "get_principal", lambda _: Mock(user="alice"))
+    monkeypatch.setattr(frontend, "get_body_bytes", lambda *_: 0)
+    monkeypatch.setattr(frontend.Frontend, "_parse_call", AsyncMock())
+    request, backend = AsyncMock(), Mock(serve_call=AsyncMock(return_value=Answer(b"0")))
     if not is_connected:
         request.read.side_effect = lambda: setattr(request, "transport", None)
     with contextlib.nullcontext() if is_connected else pytest.raises(UnavailableError, match="disconnected"):
-        asyncio.run(routes.SchedulerRoutes(Mock(), Mock())._serve_request(endpoint, request))
-    assert endpoint.call_function.called == is_connected
+        asyncio.run(frontend.Frontend(backend, Mock())._serve_operation(Mock(), request))
+    assert backend.serve_call.called == is_connected
+
+
+def create_dispatcher(nodes):
+    """The leader has `nodes`, of which it builds one in each slice, and no loans."""
+
+    def find_node(name):
+        time.sleep(admission.SLICE_S)
+        served_rows.append(name)
+        return name
+
+    def list_loans():
+        served_rows.append("loans")
+        return []
+
+    served_rows, replica = [], MagicMock()
+    replica.leader.wait_for_commit = AsyncMock()
+    replica.leader.create_view.return_value = Mock(
+        iterate_node_rows=lambda: ((name, "free") for name in nodes),
+        find_node=find_node,
+        list_loans=list_loans,
+    )
+    return Dispatcher(replica, Mock(), Mock(), Mock()), served_rows
+
+
+def create_call(key, user, path, **arguments):
+    return ApiCall(key, f"GET {path}", Principal(user, "viewer"), Target(path, {}, arguments))
+
+
+def test_long_lists_of_one_user_run_one_at_a_time_and_let_other_users_in(monkeypatch):
+    async def run_all():
+        calls = [create_call(key, "alice", "/v1/nodes", state="free") for key in range(3)]
+        tasks = [asyncio.create_task(dispatcher.serve_call(call)) for call in calls]
+        while not served_rows:
+            await asyncio.sleep(0)
+        await dispatcher.report_status([1], is_short_of_cpu=False)
+        await dispatcher.serve_call(create_call(3, "bob", "/v1/loans"))
+        return await asyncio.gather(*tasks, return_exceptions=True)
+
+    monkeypatch.setattr("nodelease.scheduler.api.dispatcher.ENCODED_ROW_COUNT", 3)
+    nodes = [f"node{index}" for index in range(20)]
+    dispatcher, served_rows = create_dispatcher(nodes)
+    first, abandoned, last = asyncio.run(run_all())
+    assert json.loads(first.content) == json.loads(last.content) == nodes
+    assert "disconnected" in str(abandoned)
+    assert served_rows.index("loans") < len(nodes) / 2
+    assert [row for row in served_rows if row != "loans"] == 2 * nodes
 
 
 @pytest.mark.parametrize("path", ["/v1/clock", "/metrics"])

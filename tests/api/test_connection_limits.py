@@ -7,6 +7,7 @@ import http.client
 import ssl
 import threading
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from aiohttp import web
@@ -132,8 +133,8 @@ def test_long_polls_of_one_user_leave_the_gateway_of_the_dashboard_to_others(
         config = replace(
             mock_api._config, scheduler=[SchedulerReplica("mock", "127.0.0.1:1", get_address(leader))]
         )
-        replica = SimpleNamespace(config=config, name="mock", election=SimpleNamespace(leader_name="mock"))
-        return dashboard_routes.DashboardRoutes(replica, Authenticator(config, mock_api.store))
+        backend = SimpleNamespace(find_leader=AsyncMock(return_value=get_address(leader)))
+        return dashboard_routes.DashboardRoutes(config, backend, Authenticator(config, mock_api.store))
 
     monkeypatch.setattr(dashboard_routes, "FORWARD_TIMEOUT_S", 600)
     blocked_requests = []

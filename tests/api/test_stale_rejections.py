@@ -15,7 +15,8 @@ from nodelease.protocol.errors import (
     UnavailableError,
 )
 from nodelease.protocol.resources import Principal
-from nodelease.scheduler.api import routes
+from nodelease.scheduler.api.backend import ApiCall, Target
+from nodelease.scheduler.api.dispatcher import Dispatcher
 
 
 def create_rejecting_endpoint(module, error_type, monkeypatch):
@@ -27,12 +28,14 @@ def create_rejecting_endpoint(module, error_type, monkeypatch):
 @pytest.mark.parametrize(
     "error_type", [InvalidInputError, NotFoundError, ConflictError, RefusedError, ForbiddenError]
 )
-def test_deposed_leader_rejects_no_call(error_type, monkeypatch):
-    endpoint = create_rejecting_endpoint(routes, error_type, monkeypatch)
+def test_deposed_leader_rejects_no_call(error_type):
     replica = Mock()
+    replica.leader.create_view.side_effect = error_type("stale")
+    call = ApiCall(1, "GET /v1/loans", Principal("alice", "user"), Target("/v1/loans", {}))
     replica.leader.wait_for_commit = AsyncMock(side_effect=UnavailableError("deposed"))
     with pytest.raises(UnavailableError, match="deposed"):
-        asyncio.run(routes.SchedulerRoutes(replica, AsyncMock())._serve_request(endpoint, AsyncMock()))
+        asyncio.run(Dispatcher(replica, Mock(), Mock(), Mock()).serve_call(call))
+    replica.leader.create_view.assert_called()
 
 
 def test_replaced_pilot_reports_no_conflict(monkeypatch):

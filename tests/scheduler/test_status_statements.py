@@ -16,6 +16,7 @@ from tests.scheduler.test_reservations import create_reservation
 def create_call(cluster, principal, **fields):
     replica = types.SimpleNamespace(name="scheduler1", config=cluster.config, event_log=None)
     fields |= {"sees_all_users": principal.role in ("viewer", "admin"), "is_visible": lambda _: True}
+    fields["health"] = types.SimpleNamespace(list_warnings=lambda _: [])
     return types.SimpleNamespace(
         principal=principal, view=cluster.view, scheduler=cluster.scheduler, replica=replica, **fields
     )
@@ -49,7 +50,7 @@ def test_available_count_is_the_largest_request_of_the_caller(principal, held_co
     cluster.start_pilot("tomo", 10)
     if held_count:
         cluster.request_urgent(held_count, user=principal.user)
-    routes = OverviewRoutes(types.SimpleNamespace(list_warnings=lambda _: []))
+    routes = OverviewRoutes()
     asyncio.run(routes.get_overview(create_call(cluster, Principal("beamline", "viewer"))))  # It is cached.
     call = create_call(cluster, principal)
     statuses = [asyncio.run(routes.get_status(call)), asyncio.run(routes.get_overview(call)).status]

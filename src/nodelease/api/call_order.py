@@ -23,8 +23,11 @@ class CallOrder:
         self._locks: WeakValueDictionary[CallKey, asyncio.Lock] = WeakValueDictionary()
 
     @contextlib.asynccontextmanager
-    async def admit_copy(self, user: str, call_id: str, copy: int) -> AsyncIterator[None]:
+    async def admit_copy(self, user: str, call_id: str | None, copy: int) -> AsyncIterator[None]:
         """Run the copies of one call one at a time, so that none outlasts the one that is answered."""
+        if call_id is None:
+            yield
+            return
         key = (user, call_id)
         if copy > self._latest_copies.get(key, 0):
             self._latest_copies[key] = copy

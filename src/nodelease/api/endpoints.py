@@ -1,7 +1,6 @@
 """An endpoint of the HTTP API. Its function's signature declares its parameters, body and response."""
 
 import codecs
-import contextlib
 import inspect
 import re
 from collections.abc import Awaitable, Callable
@@ -50,7 +49,7 @@ class Endpoint(web.AbstractRouteDef):
         max_body_bytes: int = MAX_BODY_BYTES,
     ) -> None:
         self.method, self.path, self.role, self.function = method, path, role, function
-        self.max_body_bytes = max_body_bytes
+        self.name, self.max_body_bytes = f"{method} {path}", max_body_bytes
         self._serve = serve or Endpoint.call_function
         self.types = get_type_hints(function, include_extras=True)
         self.decoded_body_type: Any = self.types.get("body")  # A route may set a subclass of it.
@@ -72,6 +71,12 @@ class Endpoint(web.AbstractRouteDef):
         return await self._serve(self, request)
 
     async def call_function(self, request: web.Request, context: object = None) -> web.Response:
+        arguments = await self.parse_arguments(request)
+        async with request.app[CALL_ORDER].admit_copy(get_principal(request).user, *parse_copy(request)):
+            return create_response(await self.function(request if context is None else context, **arguments))
+
+    async def parse_arguments(self, request: web.Request) -> dict[str, Any]:
+        """Return the arguments of `function` that follow its context."""
         self._validate_query_names(request)
         arguments = {}
         for parameter in self.parameters:
@@ -86,8 +91,7 @@ class Endpoint(web.AbstractRouteDef):
             arguments["body"] = await read_body(request, self.decoded_body_type)
         elif request.body_exists:
             await read_body(request, Spec)  # Any field is unknown.
-        async with _admit_copy(request):
-            return create_response(await self.function(request if context is None else context, **arguments))
+        return arguments
 
     def _validate_query_names(self, request: web.Request) -> None:
         """An ignored parameter would widen the call, as from one task to all of them."""
@@ -104,12 +108,12 @@ class Endpoint(web.AbstractRouteDef):
                 )
 
 
-def _admit_copy(request: web.Request) -> contextlib.AbstractAsyncContextManager[None]:
+def parse_copy(request: web.Request) -> tuple[str | None, int]:
+    """Return the id of an ordered call, and the number of this copy."""
     if "call_id" not in request.query:
-        return contextlib.nullcontext()
+        return None, 0
     call_id = _convert_parameter("call_id", request.query["call_id"], CallId)
-    copy = _convert_parameter("copy", request.query.get("copy", "0"), Index)
-    return request.app[CALL_ORDER].admit_copy(get_principal(request).user, call_id, copy)
+    return call_id, _convert_parameter("copy", request.query.get("copy", "0"), Index)
 
 
 def get_body_bytes(endpoint: Endpoint, request: web.Request) -> int:
@@ -121,12 +125,16 @@ def get_principal(request: web.Request) -> Principal:
     return request[PRINCIPAL]
 
 
-async def read_body(request: web.Request, body_type: type[ValueT]) -> ValueT:
-    """Decode the JSON body. An empty body is an empty object."""
+async def receive_body(request: web.Request) -> bytes:
+    """Return the JSON text of the body. An empty body is an empty object."""
     try:
-        body = (await request.read()).removeprefix(codecs.BOM_UTF8) or b"{}"
+        return (await request.read()).removeprefix(codecs.BOM_UTF8) or b"{}"
     except OSError as error:  # Routine, because a client abandons a slow server for another.
         raise InvalidInputError(f"the connection ended within the request body: {error}") from None
+
+
+async def read_body(request: web.Request, body_type: type[ValueT]) -> ValueT:
+    body = await receive_body(request)
     if len(body) > MAX_BODY_COMMA_COUNT and (comma_count := body.count(b",")) > MAX_BODY_COMMA_COUNT:
         raise TooLargeError(
             f"the request body has too many values: {comma_count=} exceeds {MAX_BODY_COMMA_COUNT=}; split it"

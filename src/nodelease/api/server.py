@@ -113,7 +113,7 @@ async def _report_errors(request: web.Request, handler: Handler) -> web.StreamRe
     try:
         return await handler(request)
     except NodeleaseError as error:
-        return create_response(_create_error_body(error), error.http_status)
+        return create_response(create_error_body(error), error.http_status)
     except web.HTTPRequestEntityTooLarge:
         message = "the chunked request body exceeds the size limit of this endpoint; split it"
         return create_response(ErrorBody(TooLargeError.code, message), TooLargeError.http_status)
@@ -132,7 +132,7 @@ async def _report_errors(request: web.Request, handler: Handler) -> web.StreamRe
         return create_response(ErrorBody(NodeleaseError.code, message), NodeleaseError.http_status)
 
 
-def _create_error_body(error: NodeleaseError) -> ErrorBody:
+def create_error_body(error: NodeleaseError) -> ErrorBody:
     # A parameter from the URL may hold bytes that are not UTF-8.
     parameters = {
         name: value.encode(errors="backslashreplace").decode() if isinstance(value, str) else value

@@ -1,8 +1,9 @@
-"""Admission control: calls that are not urgent get a bounded share of the leader's event loop."""
+"""Admission control: calls that are not urgent get a bounded share of an event loop."""
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -11,6 +12,7 @@ from aiohttp.typedefs import Handler
 
 from nodelease.api.endpoints import PRINCIPAL
 from nodelease.protocol.errors import UnavailableError
+from nodelease.scheduler.pacing import SLICE_S
 
 CPU_SHARE = 0.25
 BURST_S = 0.2  # After an idle period, calls run without a delay until they have used the share of this time.
@@ -42,6 +44,14 @@ class AdmissionQueue:
         self, user: str, body_bytes: int, receive_body: Callable[[], Awaitable[object]] | None
     ) -> None:
         """The body is received first, so that the call does not suspend before it is decoded."""
+        async with self.hold_turn(user, body_bytes, receive_body):
+            pass
+
+    @contextlib.asynccontextmanager
+    async def hold_turn(
+        self, user: str, body_bytes: int, receive_body: Callable[[], Awaitable[object]] | None = None
+    ) -> AsyncIterator[None]:
+        """Like `wait_for_admission`, but the next call of `user` waits for the end of the context."""
         queue = self._user_queues.setdefault(user, _UserQueue())
         queue.call_count += 1
         queue.body_bytes += body_bytes
@@ -56,14 +66,31 @@ class AdmissionQueue:
                     await receive_body()
             except OSError as error:  # Routine, because a client abandons a slow server for another.
                 raise UnavailableError(f"the connection ended within the request body: {error}") from None
-            async with queue.lock, self._lock:
-                if (delay_s := self._next_start_s - time.monotonic()) > 0:
-                    await asyncio.sleep(delay_s)
+            async with queue.lock:
+                await self._wait_for_share()
+                yield
         finally:
             queue.call_count -= 1
             queue.body_bytes -= body_bytes
             if not queue.call_count:
                 del self._user_queues[user]
+
+    async def _wait_for_share(self) -> None:
+        async with self._lock:
+            if (delay_s := self._next_start_s - time.monotonic()) > 0:
+                await asyncio.sleep(delay_s)
+
+    async def collect_paced(self, items: Iterable[ValueT]) -> list[ValueT]:
+        """Compute `items` in slices of `SLICE_S`, each of which is admitted and charged like a call."""
+        values, started_at_s = [], time.perf_counter()
+        for item in items:
+            values.append(item)
+            if (cost_s := time.perf_counter() - started_at_s) > SLICE_S:
+                self._charge_cost(cost_s)
+                await asyncio.sleep(0)
+                await self._wait_for_share()
+                started_at_s = time.perf_counter()
+        return values
 
     async def run_call(self, call: Awaitable[ValueT]) -> ValueT:
         """Run an admitted call. One that suspends, such as a long poll, is charged only `FIXED_COST_S`."""

@@ -1,13 +1,14 @@
 """The context of the scheduler's endpoints: the leader's state as one caller may reach it."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
-from aiohttp import web
-
 from nodelease.api.authentication import require_user
-from nodelease.api.endpoints import get_principal
 from nodelease.protocol.identifiers import OwnerKind, format_owner
 from nodelease.protocol.resources import Principal
+from nodelease.scheduler.api.admission import AdmissionQueue, ValueT
+from nodelease.scheduler.api.backend import Target
+from nodelease.scheduler.api.health import Health
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.records import CallRecord
@@ -21,18 +22,17 @@ from nodelease.scheduler.views import LedgerView
 class Call:
     """One request to the leader."""
 
-    request: web.Request
+    principal: Principal
+    target: Target
     replica: Replica
     leader: Leader
+    health: Health
+    admission: AdmissionQueue
     store_usage_fraction: float = 0.0  # Read only for submissions.
 
     @property
     def scheduler(self) -> Scheduler:
         return self.leader.scheduler
-
-    @property
-    def principal(self) -> Principal:
-        return get_principal(self.request)
 
     @property
     def now_s(self) -> float:
@@ -44,11 +44,15 @@ class Call:
 
     @property
     def kind(self) -> OwnerKind:
-        return "urgent" if self.request.path.startswith("/v1/urgent") else "job"
+        return "urgent" if self.target.path.startswith("/v1/urgent") else "job"
 
     @property
     def sees_all_users(self) -> bool:
         return self.principal.role in ("viewer", "admin")
+
+    async def collect_paced(self, rows: Iterable[ValueT]) -> list[ValueT]:
+        """The ledger may change between two of `rows`."""
+        return await self.admission.collect_paced(rows)
 
     def find_receipt(self) -> CallRecord | None:
         """Return the receipt of an earlier copy of this call."""
@@ -56,25 +60,25 @@ class Call:
 
     def save_receipt(self, result: object = None, queue_id: str = "") -> None:
         """Call it with no `await` after the change, so that one commit has both."""
-        if self.request.query.get("call_id") and self.find_receipt() is None:
+        if self.target.call_id and self.find_receipt() is None:
             ledger = self.scheduler.ledger
             self.leader.call_receipts.add_record(ledger, self._compute_digest(), result, queue_id)
 
     def _compute_digest(self) -> str:
-        call_id = self.request.query.get("call_id", "")
-        return compute_call_digest(self.principal.user, self.request.path, call_id)
+        call_id = self.target.call_id or ""
+        return compute_call_digest(self.principal.user, self.target.path, call_id)
 
     def is_visible(self, user: str) -> bool:
         return self.sees_all_users or self.principal.user == user
 
     def get_pilot(self, *, is_read: bool = False) -> Pilot:
-        pilot = self.scheduler.get_pilot(self.request.match_info["name"])
+        pilot = self.scheduler.get_pilot(self.target.path_parameters["name"])
         if not (is_read and self.is_visible(pilot.record.user)):
             require_user(self.principal, pilot.record.user)
         return pilot
 
     def get_run(self, *, is_read: bool = False) -> Run:
-        reference = self.request.match_info["id"]
+        reference = self.target.path_parameters["id"]
         if reference.endswith("@"):  # The run whose owner has no suffix, whoever its user is.
             run = self.scheduler.ledger.runs.get(format_owner(self.kind, reference[:-1]))
             reference += run.record.user if run else ""

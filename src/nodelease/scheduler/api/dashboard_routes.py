@@ -12,10 +12,11 @@ from yarl import URL
 from nodelease.api.authentication import Authenticator
 from nodelease.api.endpoints import create_response
 from nodelease.api.server import PUBLIC_ROUTE_PREFIX
+from nodelease.config import SiteConfig
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.protocol.resources import ErrorBody
+from nodelease.scheduler.api.backend import Backend
 from nodelease.scheduler.api.leader_relay import create_forwarding_session
-from nodelease.scheduler.service.replica import Replica
 
 GATEWAY_PREFIX = "/dashboard"
 FORWARD_TIMEOUT_S = 4.0
@@ -33,14 +34,14 @@ CORS_HEADERS = {
 
 
 class DashboardRoutes:
-    def __init__(self, replica: Replica, authenticator: Authenticator) -> None:
-        self._replica, self._authenticator = replica, authenticator
-        self._origins = {other.name: f"https://{other.http_address}" for other in replica.config.scheduler}
+    def __init__(self, config: SiteConfig, backend: Backend, authenticator: Authenticator) -> None:
+        self._backend, self._authenticator = backend, authenticator
+        self._origins = [f"https://{replica.http_address}" for replica in config.scheduler]
         # They are read now, so that an upgrade of the package cannot mix two releases in one page.
         directory = resources.files(__package__).joinpath("static")
         files = (file for file in directory.iterdir() if Path(file.name).suffix in CONTENT_TYPES)
         self._files = {file.name: file.read_text(encoding="utf-8") for file in files}
-        self._session = create_forwarding_session(replica.config, FORWARD_TIMEOUT_S)
+        self._session = create_forwarding_session(config, FORWARD_TIMEOUT_S)
         self._user_slots: dict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_USER_CONNECTION_COUNT)
         )
@@ -58,7 +59,7 @@ class DashboardRoutes:
 
     async def _get_file(self, request: web.Request) -> web.Response:
         name = request.path.removeprefix("/") or "index.html"
-        origins = " ".join(self._origins.values())
+        origins = " ".join(self._origins)
         policy = f"default-src 'self'; connect-src 'self' {origins}; frame-ancestors 'none'"
         return web.Response(
             text=self._files[name],
@@ -83,10 +84,9 @@ class DashboardRoutes:
 
     async def _forward_request(self, target: str, authorization: str) -> web.Response:
         """Follow the redirects to the leader and to a pilot, along which a browser would drop its token."""
-        replica = self._replica
-        origin = self._origins.get(replica.election.leader_name or "")
-        if origin is None:
-            raise UnavailableError(f"{replica.name} knows no leader; the store may have no quorum")
+        if (address := await self._backend.find_leader("", 0.0)) is None:
+            raise UnavailableError("this replica knows no leader; the store may have no quorum")
+        origin = f"https://{address}"
         url, headers = URL(origin + target, encoded=True), {"Authorization": authorization}
         for _ in range(1 + MAX_REDIRECT_COUNT):
             try:

@@ -14,7 +14,7 @@ from yarl import URL
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.errors import UnavailableError
-from nodelease.scheduler.service.replica import Replica
+from nodelease.scheduler.api.backend import Backend
 
 RELAY_TIMEOUT_S = 60.0
 MAX_CONNECTION_COUNT = 2000  # Far above the usual long polls, behind which an urgent request would wait.
@@ -31,10 +31,10 @@ def create_forwarding_session(config: SiteConfig, timeout_s: float) -> aiohttp.C
 
 
 class LeaderRelay:
-    def __init__(self, replica: Replica) -> None:
-        self._replica = replica
-        self._names = {other.http_address: other.name for other in replica.config.scheduler}
-        self._session = create_forwarding_session(replica.config, RELAY_TIMEOUT_S)
+    def __init__(self, config: SiteConfig, name: str, backend: Backend) -> None:
+        self._name, self._backend = name, backend
+        self._other_addresses = {other.http_address for other in config.scheduler if other.name != name}
+        self._session = create_forwarding_session(config, RELAY_TIMEOUT_S)
 
     async def close(self) -> None:
         await self._session.close()
@@ -42,24 +42,21 @@ class LeaderRelay:
     @web.middleware
     async def relay_call(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """Only the configured address of the present leader is ever dialled."""
-        replica, address = self._replica, request.query.get("relay_to", "")
-        name = self._names.get(address)
+        address = request.query.get("relay_to", "")
         try:
             return await handler(request)
         except web.HTTPTemporaryRedirect:
-            if name is None or name == replica.name or name != replica.election.leader_name:
+            if address not in self._other_addresses or address != await self._backend.find_leader("", 0.0):
                 raise
         body = await request.read()
         async with asyncio.TaskGroup() as group:
             exchange = group.create_task(self._forward_request(request, address, body))
-            change = group.create_task(
-                replica.wait_until(lambda: replica.election.leader_name != name, RELAY_TIMEOUT_S)
-            )
+            change = group.create_task(self._backend.find_leader(address, RELAY_TIMEOUT_S))
             await asyncio.wait([exchange, change], return_when=asyncio.FIRST_COMPLETED)
             change.cancel()
             exchange.cancel()
         if exchange.cancelled() or (response := exchange.result()) is None:
-            raise UnavailableError(f"the leader at {address} does not answer {replica.name} either")
+            raise UnavailableError(f"the leader at {address} does not answer {self._name} either")
         return response
 
     async def _forward_request(self, request: web.Request, address: str, body: bytes) -> web.Response | None:

@@ -4,7 +4,6 @@ import math
 from collections.abc import Iterator, Mapping
 from typing import cast, get_args
 
-from aiohttp import web
 from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector, generate_latest
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
@@ -17,7 +16,6 @@ from nodelease.scheduler.leadership.ranking import PARTS
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.replica import Replica
 
-METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 METRICS_LIFETIME_S = 0.1  # So that a flood of scrapes does not load the leader.
 OBSERVATION_INTERVAL_S = 1.0
 LATENCY_BUCKETS_S = (0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 60, 120, 300)
@@ -41,9 +39,6 @@ class Metrics(Collector):
             buckets=LATENCY_BUCKETS_S,
             registry=self._registry,
         )
-
-    def list_routes(self) -> list[web.AbstractRouteDef]:
-        return [web.get("/metrics", self._get_metrics)]
 
     async def run(self) -> None:
         """Count the answers of each term of this replica. They are read from its events, off the handoff."""
@@ -78,7 +73,7 @@ class Metrics(Collector):
             self._latencies.observe(request.timeline["started"] - request.start_after_s)
         return "started" in request.timeline or request.state not in ("starting", "running")
 
-    async def _get_metrics(self, _: web.Request) -> web.Response:
+    async def render_metrics(self) -> bytes:
         if read_clock_s() > self._rendered_at_s + METRICS_LIFETIME_S:
             replica, status, usage_fraction = self._replica, None, None
             if (leader := replica.leader) and leader.has_authority:
@@ -86,7 +81,7 @@ class Metrics(Collector):
                 status = leader.create_view().build_status(replica.name)
             self._status, self._store_usage_fraction = status, usage_fraction
             self._text, self._rendered_at_s = generate_latest(self._registry), read_clock_s()
-        return web.Response(body=self._text, headers={"Content-Type": METRICS_CONTENT_TYPE})
+        return self._text
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
         status, health = self._status, self._health

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.resources import NodeState, Overview, Principal, Status
 from nodelease.scheduler.api.call import Call
-from nodelease.scheduler.api.health import Health
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.pacing import iterate_paced
 
@@ -24,18 +23,14 @@ OPEN_STATE_ORDER = {"starting": 0, "running": 0, "queued": 1}
 
 
 class OverviewRoutes:
-    def __init__(self, health: Health) -> None:
-        self._health = health
+    def __init__(self) -> None:
         self._lock = asyncio.Lock()
         self._overviews: dict[Principal | None, tuple[Overview, float]] = {}  # With the time of expiry.
         self._node_rows: list[tuple[str, NodeState, str | None, bool]] = []
         self._node_rows_expiry_s = -math.inf
 
     async def get_status(self, call: Call) -> Status:
-        return self._add_warnings(_build_status(call), call.principal)
-
-    def _add_warnings(self, status: Status, principal: Principal) -> Status:
-        return replace(status, warnings=[*status.warnings, *self._health.list_warnings(principal)])
+        return _add_warnings(call, _build_status(call))
 
     async def get_overview(self, call: Call, with_nodes: bool = True) -> Overview:
         """What the dashboard shows. It is at most a second old; `nodes` a second for each 20,000 of them."""
@@ -52,10 +47,14 @@ class OverviewRoutes:
             overview = self._overviews[caller][0]
         return replace(
             overview,
-            status=self._add_warnings(overview.status, call.principal),
+            status=_add_warnings(call, overview.status),
             nodes=self._node_rows if with_nodes else [],
             principal=call.principal,
         )
+
+
+def _add_warnings(call: Call, status: Status) -> Status:
+    return replace(status, warnings=[*status.warnings, *call.health.list_warnings(call.principal)])
 
 
 def _build_status(call: Call) -> Status:

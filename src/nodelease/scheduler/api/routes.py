@@ -1,4 +1,4 @@
-"""The scheduler's HTTP endpoints. Every answer but the clock's waits until the state it shows is durable."""
+"""The leader's operations, and their HTTP endpoints. `Frontend` parses a call, and `Dispatcher` runs it."""
 
 import asyncio
 import secrets
@@ -10,10 +10,9 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from nodelease.api.authentication import require_user
-from nodelease.api.endpoints import MAX_WAIT_S, Endpoint, Index, Wait, get_body_bytes, get_principal
+from nodelease.api.endpoints import MAX_WAIT_S, Endpoint, Index, Wait
 from nodelease.protocol import resources
 from nodelease.protocol.errors import (
-    InvalidInputError,
     NotFoundError,
     RefusedError,
     UnavailableError,
@@ -21,12 +20,10 @@ from nodelease.protocol.errors import (
 from nodelease.protocol.identifiers import format_owner
 from nodelease.protocol.limits import validate_labels
 from nodelease.protocol.pool import PoolReport, PoolState
-from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S, require_store_space
+from nodelease.protocol.quota import require_store_space
 from nodelease.protocol.resources import (
-    ClockReading,
     Extension,
     JobSpec,
-    LeaderAddress,
     NodeSelection,
     PilotResize,
     PilotSpec,
@@ -34,9 +31,7 @@ from nodelease.protocol.resources import (
     UrgentSpec,
 )
 from nodelease.scheduler.api import reservation_routes
-from nodelease.scheduler.api.admission import AdmissionQueue
 from nodelease.scheduler.api.call import Call
-from nodelease.scheduler.api.health import Health
 from nodelease.scheduler.api.history_routes import HistoryRoutes
 from nodelease.scheduler.api.overview_routes import OverviewRoutes
 from nodelease.scheduler.api.program_check import require_program
@@ -52,149 +47,75 @@ from nodelease.scheduler.owners.limits import check_urgent_limits
 from nodelease.scheduler.owners.pilot_deletion import require_finished_tasks
 from nodelease.scheduler.owners.run_history import find_user_run
 from nodelease.scheduler.owners.runs import validate_extension
-from nodelease.scheduler.pacing import iterate_paced
 from nodelease.scheduler.service.command_quota import require_launch_size
-from nodelease.scheduler.service.leader import Leader
-from nodelease.scheduler.service.replica import Replica
 
 OPEN_WAIT_S = 1.0
-TERM_WAIT_S = 0.3  # A call waits this long at a replica that has won the election, for its term to start.
 DELETION_WAIT_S = 10.0
 EXTENSION_WAIT_S = 0.5  # For the nodes' confirmations. Without them the answer is `unavailable`.
 MAX_WAITING_COUNT = 10_000  # Every plan sorts the queue, and a new leader reads it.
 MAX_UNQUEUED_BODY_BYTES = 256 * 2**10  # A larger urgent request waits for admission like any other call.
 MAX_COMMIT_NODE_COUNT = 5000  # Of a drain or a resumption.
-MAX_UNPACED_NODE_COUNT = 20_000  # A list of 100,000 nodes in one slice can outlast `leader_timeout_s`.
+MAX_UNPACED_NODE_COUNT = 5000  # A list of this many nodes is a snapshot, and takes a few milliseconds.
 
 
 Operation = Callable[..., Awaitable[object]]
 RunT = TypeVar("RunT", resources.UrgentRequest, resources.Job)
 
 
-class SchedulerRoutes:
-    def __init__(self, replica: Replica, health: Health) -> None:
-        self._replica, self._health = replica, health
-        self._admission = AdmissionQueue()
+def list_endpoints(
+    serve: Callable[[Endpoint, web.Request], Awaitable[web.Response]] | None = None,
+) -> list[Endpoint]:
+    """A front end passes `serve`, and uses only the signatures of the operations."""
+    history, overview = HistoryRoutes(), OverviewRoutes()
+    table: list[tuple[str, str, Role, Operation]] = [
+        ("GET", "status", "viewer", overview.get_status),
+        ("GET", "overview", "viewer", overview.get_overview),
+        ("GET", "nodes", "viewer", _list_nodes),
+        ("GET", "nodes/{name}", "viewer", _get_node),
+        ("POST", "nodes/drain", "admin", _drain_nodes),
+        ("POST", "nodes/resume", "admin", _resume_nodes),
+        ("POST", "nodes/remove", "admin", _remove_nodes),
+        ("POST", "pool/sync", "admin", _sync_pool),
+        ("GET", "loans", "viewer", _list_loans),
+        ("GET", "events", "viewer", history.list_events),
+        ("GET", "nodes/{name}/history", "viewer", history.get_node_history),
+        ("GET", "usage", "viewer", history.get_usage),
+        ("GET", "pilots", "viewer", _list_pilots),
+        ("POST", "pilots", "user", _submit_pilot),
+        ("GET", "pilots/{name}", "viewer", _get_pilot),
+        ("POST", "pilots/{name}/resize", "user", _resize_pilot),
+        ("POST", "pilots/{name}/stop", "user", _stop_pilot),
+        ("POST", "pilots/{name}/delete", "user", _delete_pilot),
+        ("POST", "pilots/{name}/open", "viewer", _open_pilot),
+        ("POST", "urgent", "urgent", _request_urgent),
+        ("POST", "urgent/estimate", "urgent", _estimate_urgent),
+        ("POST", "urgent/{id}/release", "user", _release_urgent),
+        ("POST", "urgent/{id}/extend", "urgent", _extend_urgent),
+        ("GET", "urgent", "viewer", _list_urgent),
+        ("GET", "urgent/{id}", "viewer", _get_urgent),
+        ("GET", "urgent/{id}/access", "user", get_run_access),
+        ("GET", "urgent/{id}/returns", "viewer", history.list_returns),
+        ("GET", "urgent/{id}/logs", "user", read_run_log),
+        ("POST", "urgent/{id}/logs", "user", read_run_logs),
+        ("POST", "jobs", "user", _submit_job),
+        ("POST", "jobs/{id}/cancel", "user", _cancel_job),
+        ("GET", "jobs", "viewer", _list_jobs),
+        ("GET", "jobs/{id}", "viewer", _get_job),
+        ("GET", "jobs/{id}/access", "user", get_run_access),
+        ("GET", "jobs/{id}/logs", "user", read_run_log),
+        ("POST", "jobs/{id}/logs", "user", read_run_logs),
+        ("POST", "reservations", "admin", reservation_routes.create_reservation),
+        ("GET", "reservations", "viewer", reservation_routes.list_reservations),
+        ("POST", "reservations/{name}/delete", "admin", reservation_routes.delete_reservation),
+    ]
+    return [
+        Endpoint(method, f"/v1/{path}", role, operation, serve) for method, path, role, operation in table
+    ]
 
-    def list_routes(self) -> list[web.AbstractRouteDef]:
-        history, overview = HistoryRoutes(), OverviewRoutes(self._health)
-        table: list[tuple[str, str, Role, Operation]] = [
-            ("GET", "status", "viewer", overview.get_status),
-            ("GET", "overview", "viewer", overview.get_overview),
-            ("GET", "nodes", "viewer", _list_nodes),
-            ("GET", "nodes/{name}", "viewer", _get_node),
-            ("POST", "nodes/drain", "admin", _drain_nodes),
-            ("POST", "nodes/resume", "admin", _resume_nodes),
-            ("POST", "nodes/remove", "admin", _remove_nodes),
-            ("POST", "pool/sync", "admin", _sync_pool),
-            ("GET", "loans", "viewer", _list_loans),
-            ("GET", "events", "viewer", history.list_events),
-            ("GET", "nodes/{name}/history", "viewer", history.get_node_history),
-            ("GET", "usage", "viewer", history.get_usage),
-            ("GET", "pilots", "viewer", _list_pilots),
-            ("POST", "pilots", "user", _submit_pilot),
-            ("GET", "pilots/{name}", "viewer", _get_pilot),
-            ("POST", "pilots/{name}/resize", "user", _resize_pilot),
-            ("POST", "pilots/{name}/stop", "user", _stop_pilot),
-            ("POST", "pilots/{name}/delete", "user", _delete_pilot),
-            ("POST", "pilots/{name}/open", "viewer", _open_pilot),
-            ("POST", "urgent", "urgent", _request_urgent),
-            ("POST", "urgent/estimate", "urgent", _estimate_urgent),
-            ("POST", "urgent/{id}/release", "user", _release_urgent),
-            ("POST", "urgent/{id}/extend", "urgent", _extend_urgent),
-            ("GET", "urgent", "viewer", _list_urgent),
-            ("GET", "urgent/{id}", "viewer", _get_urgent),
-            ("GET", "urgent/{id}/access", "user", get_run_access),
-            ("GET", "urgent/{id}/returns", "viewer", history.list_returns),
-            ("GET", "urgent/{id}/logs", "user", read_run_log),
-            ("POST", "urgent/{id}/logs", "user", read_run_logs),
-            ("POST", "jobs", "user", _submit_job),
-            ("POST", "jobs/{id}/cancel", "user", _cancel_job),
-            ("GET", "jobs", "viewer", _list_jobs),
-            ("GET", "jobs/{id}", "viewer", _get_job),
-            ("GET", "jobs/{id}/access", "user", get_run_access),
-            ("GET", "jobs/{id}/logs", "user", read_run_log),
-            ("POST", "jobs/{id}/logs", "user", read_run_logs),
-            ("POST", "reservations", "admin", reservation_routes.create_reservation),
-            ("GET", "reservations", "viewer", reservation_routes.list_reservations),
-            ("POST", "reservations/{name}/delete", "admin", reservation_routes.delete_reservation),
-        ]
-        return [
-            *(
-                Endpoint(method, f"/v1/{path}", role, op, self._serve_request)
-                for method, path, role, op in table
-            ),
-            Endpoint("GET", "/v1/clock", "viewer", self._read_clock),
-            Endpoint("GET", "/v1/leader", "viewer", self._find_leader),
-            web.route("*", "/v1/pilots/{name}/tasks{tail:.*}", self._redirect_to_pilot),
-        ]
 
-    def _get_leader_address(self) -> str | None:
-        name = self._replica.election.leader_name
-        return next((r.http_address for r in self._replica.config.scheduler if r.name == name), None)
-
-    async def _get_leader(self, request: web.Request) -> Leader:
-        replica = self._replica
-        if replica.leader is None:
-            await replica.wait_until(
-                lambda: bool(replica.leader) or replica.election.leader_name != replica.name, TERM_WAIT_S
-            )
-        if replica.leader is not None and replica.leader.has_authority:
-            return replica.leader
-        if replica.election.leader_name != replica.name and (address := self._get_leader_address()):
-            raise web.HTTPTemporaryRedirect(f"https://{address}{request.raw_path}")
-        raise UnavailableError(f"{replica.name} knows no leader; the store may have no quorum")
-
-    async def _find_leader(
-        self, request: web.Request, other_than: str = "", wait: Wait = 0.0
-    ) -> LeaderAddress:
-        """Return the leader that this replica knows, as soon as its `host:port` is not `other_than`."""
-        await self._replica.wait_until(lambda: self._get_leader_address() not in (None, other_than), wait)
-        return LeaderAddress(self._get_leader_address())
-
-    async def _serve_request(self, endpoint: Endpoint, request: web.Request) -> web.Response:
-        call = Call(request, self._replica, await self._get_leader(request))
-        # `CallOrder` does not know the copies that other leaders have answered, so a copy is for one term.
-        if "call_id" in request.query and request.query.get("term") != str(call.scheduler.ledger.term):
-            raise web.HTTPTemporaryRedirect(request.url.update_query(term=call.scheduler.ledger.term))
-        if "call_id" in request.query:
-            await call.leader.call_receipts.load_records(self._replica.store_client)
-        if endpoint.function in (_submit_job, _submit_pilot):
-            store_client = self._replica.store_client
-            call.store_usage_fraction = await store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
-        try:
-            body_bytes = get_body_bytes(endpoint, request)
-            if endpoint.function is _request_urgent and body_bytes <= MAX_UNQUEUED_BODY_BYTES:
-                response = await endpoint.call_function(request, call)
-            else:
-                await self._wait_for_admission(request, body_bytes)
-                response = await self._admission.run_call(endpoint.call_function(request, call))
-        except (InvalidInputError, RefusedError):
-            await call.leader.wait_for_commit()  # A deposed leader would reject the call by a stale state.
-            raise
-        await call.leader.wait_for_commit()
-        return response
-
-    async def _wait_for_admission(self, request: web.Request, body_bytes: int) -> None:
-        await self._admission.wait_for_admission(get_principal(request).user, body_bytes, request.read)
-        if request.transport is None:
-            raise UnavailableError("the client disconnected while its call was waiting")
-
-    async def _read_clock(self, request: web.Request) -> ClockReading:
-        clock = (await self._get_leader(request)).clock
-        self._replica.quorum_check.start_read()  # An urgent request follows.
-        return ClockReading(clock.read_time_s(), clock.clock_id)
-
-    async def _redirect_to_pilot(self, request: web.Request) -> web.Response:
-        call = Call(request, self._replica, await self._get_leader(request))
-        await self._admission.wait_for_admission(call.principal.user, 0, lambda: asyncio.sleep(0))
-        try:
-            timeout_s = call.scheduler.ledger.timeouts.pilot_lease_s
-            pilot = await self._admission.run_call(_wait_for_endpoint(call, timeout_s))
-        except NotFoundError:
-            await call.leader.wait_for_commit()
-            raise
-        raise web.HTTPTemporaryRedirect(f"{pilot.endpoint}{request.raw_path}")
+def is_unqueued(operation: Operation, body_bytes: int) -> bool:
+    """Return whether a call bypasses `AdmissionQueue`. Urgent requests have `UrgentIntake` instead."""
+    return operation is _request_urgent and body_bytes <= MAX_UNQUEUED_BODY_BYTES
 
 
 async def _get_node(call: Call, name: str) -> resources.Node:
@@ -207,8 +128,11 @@ async def _list_nodes(call: Call, state: resources.NodeState | None = None) -> l
     view = call.view
     if state is None and len(call.scheduler.ledger.nodes) <= MAX_UNPACED_NODE_COUNT:
         return view.list_nodes()
-    rows = iterate_paced(view.iterate_node_rows())
-    return [node async for row in rows if state in (None, row[1]) and (node := view.find_node(row[0]))]
+    rows = view.iterate_node_rows()
+    nodes = await call.collect_paced(
+        view.find_node(row[0]) if state in (None, row[1]) else None for row in rows
+    )
+    return list(filter(None, nodes))
 
 
 async def _change_nodes(
@@ -261,11 +185,11 @@ async def _list_loans(call: Call) -> list[resources.Loan]:
 
 async def _list_pilots(call: Call) -> list[resources.Pilot]:
     view, pilots = call.view, sorted(call.scheduler.ledger.pilots.items())
-    return [
+    return await call.collect_paced(
         view.build_pilot(pilot)
         for _, pilot in pilots
         if call.is_visible(pilot.record.user) and not pilot.record.is_deleted
-    ]
+    )
 
 
 def _require_queue_space(call: Call) -> None:
@@ -301,7 +225,7 @@ async def _submit_pilot(call: Call, body: PilotSpec) -> resources.Pilot:
         secrets.token_bytes(32),
         call.now_s,
         is_admin=call.principal.role == "admin",
-        call_id=call.request.query.get("call_id", ""),
+        call_id=call.target.call_id or "",
     )
     call.save_receipt(result := call.view.build_pilot(pilot), pilot.record.queue_id)
     return result
@@ -328,7 +252,7 @@ async def _stop_pilot(call: Call) -> resources.Pilot:
 
 
 async def _delete_pilot(call: Call, force: bool = False, wait: Wait = DELETION_WAIT_S) -> resources.Pilot:
-    pilot = call.scheduler.ledger.pilots.get(call.request.match_info["name"])
+    pilot = call.scheduler.ledger.pilots.get(call.target.path_parameters["name"])
     if (receipt := call.find_receipt()) and (pilot is None or pilot.record.queue_id != receipt.queue_id):
         return msgspec.json.decode(receipt.result, type=resources.Pilot)
     if pilot is None or not pilot.record.is_deleted:
@@ -353,7 +277,7 @@ async def _delete_pilot(call: Call, force: bool = False, wait: Wait = DELETION_W
     return call.view.build_pilot(pilot)
 
 
-async def _wait_for_endpoint(call: Call, timeout_s: float) -> Pilot:
+async def wait_for_endpoint(call: Call, timeout_s: float) -> Pilot:
     pilot = call.get_pilot()
     call.scheduler.open_pilot(pilot, call.now_s)
     await call.leader.wait_until(pilot.owner, lambda: pilot.endpoint is not None, timeout_s)
@@ -364,7 +288,7 @@ async def _wait_for_endpoint(call: Call, timeout_s: float) -> Pilot:
 
 
 async def _open_pilot(call: Call) -> resources.Pilot:
-    pilot = await _wait_for_endpoint(call, OPEN_WAIT_S)
+    pilot = await wait_for_endpoint(call, OPEN_WAIT_S)
     return call.view.build_pilot(pilot)
 
 
@@ -416,7 +340,7 @@ async def _submit_job(call: Call, body: JobSpec) -> resources.Job:
         is_admin=call.principal.role == "admin",
         secret=secrets.token_bytes(32),
     )
-    is_replay = _record_call(run, call.request.query.get("call_id") or secrets.token_hex(8))
+    is_replay = _record_call(run, call.target.call_id or secrets.token_hex(8))
     return replace(_build_run(call, run, resources.Job), is_replay=is_replay)
 
 
@@ -430,21 +354,21 @@ def _build_run(call: Call, run: Run, _: type[RunT], *, with_ranks: bool = True) 
     return cast(RunT, call.view.build_run(run, with_ranks=with_ranks))
 
 
-def _list_runs(call: Call, run_type: type[RunT]) -> list[RunT]:
+async def _list_runs(call: Call, run_type: type[RunT]) -> list[RunT]:
     is_urgent = call.kind == "urgent"
-    return [
+    return await call.collect_paced(
         _build_run(call, run, run_type, with_ranks=False)
-        for run in call.scheduler.ledger.runs.values()
+        for run in list(call.scheduler.ledger.runs.values())
         if bool(run.record.urgent) == is_urgent and call.is_visible(run.record.user)
-    ]
+    )
 
 
 async def _list_urgent(call: Call) -> list[resources.UrgentRequest]:
-    return _list_runs(call, resources.UrgentRequest)
+    return await _list_runs(call, resources.UrgentRequest)
 
 
 async def _list_jobs(call: Call) -> list[resources.Job]:
-    return _list_runs(call, resources.Job)
+    return await _list_runs(call, resources.Job)
 
 
 async def _wait_for_run_end(call: Call, timeout_s: float) -> Run:
@@ -490,3 +414,7 @@ async def _extend_urgent(
     await call.leader.wait_until(run.owner, lambda: not run.unconfirmed_names, wait)
     validate_extension(run)
     return _build_run(call, run, resources.UrgentRequest)
+
+
+SUBMISSIONS = (_submit_job, _submit_pilot)  # They read `Call.store_usage_fraction`.
+LONG_LISTS = (_list_nodes, _list_pilots, _list_urgent, _list_jobs)  # They use `Call.collect_paced`.

@@ -25,6 +25,10 @@ class Follower:
         return self._mirror.is_loaded and self._standby.pending_count <= MAX_WARM_PENDING_COUNT
 
     @property
+    def node_count(self) -> int:
+        return len(self._standby.node_index.nodes)
+
+    @property
     def is_cold(self) -> bool:
         """Whether another follower would probably serve requests sooner."""
         return not self.is_loaded or self._standby.lacks_most_agents

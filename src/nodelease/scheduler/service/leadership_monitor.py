@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import os
 import ssl
-import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -14,6 +13,7 @@ from nodelease.config import SchedulerReplica, SiteConfig
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.identifiers import split_address
 from nodelease.scheduler.leadership.reports import CallFailure, ReplicaReport
+from nodelease.scheduler.service.cpu_load import measure_load
 from nodelease.scheduler.service.leadership_driver import LeadershipDriver
 from nodelease.scheduler.service.peers import Peers
 from nodelease.store.client import StoreClient
@@ -23,9 +23,6 @@ from nodelease.transport.tls_layer import HandshakePool
 
 CALL_INTERVAL_S = 1.0
 CALL_TIMEOUT_S = 1.0
-LOAD_INTERVAL_S = 0.2
-MAX_LOOP_DELAY_S = 0.1
-MAX_CPU_FRACTION = 0.5
 MAX_CAUSE_LENGTH = 80  # All reports must fit in one packet of 1,500 bytes.
 # The call and its response each exceed a jumbo frame. It needs no token, and changes nothing.
 _PADDING = f"X-Padding: {'x' * 6000}\r\n" * 2
@@ -85,14 +82,10 @@ class LeadershipMonitor(LeadershipDriver):
 
     async def _track_load(self) -> None:
         while True:
-            started_at_s, cpu_s = read_clock_s(), time.process_time()
-            await asyncio.sleep(LOAD_INTERVAL_S)
-            now_s = read_clock_s()
-            is_delayed = now_s > started_at_s + LOAD_INTERVAL_S + MAX_LOOP_DELAY_S
-            self._delay_count += is_delayed
-            is_computing = time.process_time() - cpu_s > MAX_CPU_FRACTION * (now_s - started_at_s)
-            if is_delayed or is_computing or self._handshakes.is_backlogged:
-                self.decision.record_cpu_shortage(now_s)
+            load = await measure_load(self._handshakes)
+            self._delay_count += load.is_delayed
+            if load.is_short_of_cpu:
+                self.decision.record_cpu_shortage(read_clock_s())
 
     async def _call_periodically(self, replica: SchedulerReplica, context: ssl.SSLContext) -> None:
         """A failure is discarded if this process was delayed meanwhile, which may have caused it."""

@@ -86,6 +86,11 @@ class Replica:
                     while not predicate():
                         await self._has_changed.wait()
 
+    def count_nodes(self) -> int:
+        if self.leader is not None:
+            return len(self.leader.scheduler.ledger.nodes)
+        return self._follower.node_count if self._follower else 0
+
     def _notify_waiters(self) -> None:
         self._has_changed.set()
         self._has_changed.clear()

@@ -1,0 +1,140 @@
+"""The replica's side of the API. Every answer but the clock's waits until the state it shows is durable."""
+
+import contextlib
+from collections.abc import AsyncIterator
+
+import msgspec
+
+from nodelease.api.call_order import CallOrder
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import InvalidInputError, NotFoundError, RefusedError, UnavailableError
+from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S
+from nodelease.protocol.resources import ClockReading
+from nodelease.scheduler.api import routes
+from nodelease.scheduler.api.admission import AdmissionQueue
+from nodelease.scheduler.api.backend import Answer, ApiCall
+from nodelease.scheduler.api.call import Call
+from nodelease.scheduler.api.health import Health
+from nodelease.scheduler.api.metrics import Metrics
+from nodelease.scheduler.service.leader import Leader
+from nodelease.scheduler.service.replica import Replica
+from nodelease.scheduler.service.revocations import RevocationWriter
+
+TERM_WAIT_S = 0.3  # A call waits this long at a replica that has won the election, for its term to start.
+ENCODED_ROW_COUNT = 1000  # A longer list is encoded in parts of this many rows.
+
+
+class Dispatcher:
+    """The `Backend` of all front ends of `replica`."""
+
+    def __init__(
+        self, replica: Replica, health: Health, metrics: Metrics, revocations: RevocationWriter
+    ) -> None:
+        self._replica, self._health = replica, health
+        self.render_metrics, self.save_revocation = metrics.render_metrics, revocations.save_record
+        self._endpoints = {endpoint.name: endpoint for endpoint in routes.list_endpoints()}
+        self._admission, self._call_order = AdmissionQueue(), CallOrder()
+        self._connected_keys: set[int] = set()  # Of the calls that wait for admission.
+
+    async def get_settings(self) -> tuple[bytes, str]:
+        return msgspec.json.encode(self._replica.config), self._replica.name
+
+    async def report_status(self, abandoned_keys: list[int], is_short_of_cpu: bool) -> None:
+        self._connected_keys.difference_update(abandoned_keys)
+        if is_short_of_cpu:  # The other replicas' test calls then stall, and a successor's would too.
+            self._replica.leadership.decision.record_cpu_shortage(read_clock_s())
+
+    def _get_leader_address(self) -> str | None:
+        name = self._replica.election.leader_name
+        return next((r.http_address for r in self._replica.config.scheduler if r.name == name), None)
+
+    async def find_leader(self, other_than: str, wait_s: float) -> str | None:
+        await self._replica.wait_until(lambda: self._get_leader_address() not in (None, other_than), wait_s)
+        return self._get_leader_address()
+
+    async def _get_leader(self) -> Leader | Answer:
+        """Return the leader of this replica, or the redirect to another."""
+        replica = self._replica
+        if replica.leader is None:
+            await replica.wait_until(
+                lambda: bool(replica.leader) or replica.election.leader_name != replica.name, TERM_WAIT_S
+            )
+        if replica.leader is not None and replica.leader.has_authority:
+            return replica.leader
+        if replica.election.leader_name != replica.name and (address := self._get_leader_address()):
+            return Answer(origin=f"https://{address}")
+        raise UnavailableError(f"{replica.name} knows no leader; the store may have no quorum")
+
+    async def read_clock(self) -> Answer:
+        if isinstance(leader := await self._get_leader(), Answer):
+            return leader
+        self._replica.quorum_check.start_read()  # An urgent request follows.
+        return Answer(msgspec.json.encode(ClockReading(leader.clock.read_time_s(), leader.clock.clock_id)))
+
+    def _create_call(self, call: ApiCall, leader: Leader) -> Call:
+        return Call(call.principal, call.target, self._replica, leader, self._health, self._admission)
+
+    async def serve_call(self, call: ApiCall) -> Answer:
+        if isinstance(leader := await self._get_leader(), Answer):
+            return leader
+        context, store_client = self._create_call(call, leader), self._replica.store_client
+        function = self._endpoints[call.route].function
+        if call.target.call_id is not None:
+            # `CallOrder` does not know the copies that other leaders answered, so a copy is for one term.
+            if call.target.term != str(term := leader.scheduler.ledger.term):
+                return Answer(term=term)
+            await leader.call_receipts.load_records(store_client)
+        if function in routes.SUBMISSIONS:
+            context.store_usage_fraction = await store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
+        try:
+            if routes.is_unqueued(function, len(call.body)):
+                answer = await self._run_operation(call, context)
+            else:
+                async with contextlib.AsyncExitStack() as turn:
+                    await turn.enter_async_context(self._hold_turn(call))
+                    if function not in routes.LONG_LISTS:
+                        await turn.aclose()
+                    answer = await self._admission.run_call(self._run_operation(call, context))
+        except (InvalidInputError, RefusedError):
+            await leader.wait_for_commit()  # A deposed leader would reject the call by a stale state.
+            raise
+        await leader.wait_for_commit()
+        return answer
+
+    @contextlib.asynccontextmanager
+    async def _hold_turn(self, call: ApiCall) -> AsyncIterator[None]:
+        self._connected_keys.add(call.key)
+        try:
+            async with self._admission.hold_turn(call.principal.user, len(call.body)):
+                if call.key not in self._connected_keys:
+                    raise UnavailableError("the client disconnected while its call was waiting")
+                yield
+        finally:
+            self._connected_keys.discard(call.key)
+
+    async def _run_operation(self, call: ApiCall, context: Call) -> Answer:
+        endpoint, target = self._endpoints[call.route], call.target
+        body = {"body": msgspec.json.decode(call.body, type=endpoint.decoded_body_type)} if call.body else {}
+        async with self._call_order.admit_copy(call.principal.user, target.call_id, target.copy):
+            value = await endpoint.function(context, **target.arguments, **body)
+        if isinstance(value, bytes):
+            return Answer(value, is_json=False)
+        if not isinstance(value, list) or len(value) <= ENCODED_ROW_COUNT:
+            return Answer(msgspec.json.encode(value))
+        parts = await self._admission.collect_paced(
+            msgspec.json.encode(value[index : index + ENCODED_ROW_COUNT])[1:-1]
+            for index in range(0, len(value), ENCODED_ROW_COUNT)
+        )
+        return Answer(b"[%b]" % b",".join(parts))
+
+    async def locate_pilot(self, call: ApiCall) -> Answer:
+        if isinstance(leader := await self._get_leader(), Answer):
+            return leader
+        await self._admission.wait_for_admission(call.principal.user, 0, None)
+        timeout_s = leader.scheduler.ledger.timeouts.pilot_lease_s
+        try:
+            lookup = routes.wait_for_endpoint(self._create_call(call, leader), timeout_s)
+            return Answer(origin=(await self._admission.run_call(lookup)).endpoint)
+        except NotFoundError:
+            await leader.wait_for_commit()
+            raise

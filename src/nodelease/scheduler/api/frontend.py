@@ -1,0 +1,169 @@
+"""The clients' side of the API: TLS, HTTP, authentication, validation, the dashboard and the relay.
+
+It runs in an API process, or on a small site in the replica. Either way it reaches the replica on a socket.
+"""
+
+import contextlib
+import itertools
+import os
+import socket
+from collections.abc import AsyncIterator, Awaitable, Callable
+from typing import Self, cast
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from nodelease.api.authentication import Authenticator, TokenStore
+from nodelease.api.endpoints import (
+    Endpoint,
+    Wait,
+    create_response,
+    get_body_bytes,
+    get_principal,
+    parse_copy,
+    receive_body,
+)
+from nodelease.api.server import create_api_context, create_runner
+from nodelease.config import SiteConfig
+from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.resources import ClockReading, LeaderAddress
+from nodelease.scheduler.api import routes
+from nodelease.scheduler.api.admission import AdmissionQueue, LightCallAdmission
+from nodelease.scheduler.api.backend import Answer, ApiCall, Backend, Target
+from nodelease.scheduler.api.dashboard_routes import DashboardRoutes
+from nodelease.scheduler.api.leader_relay import LeaderRelay
+from nodelease.scheduler.api.rpc import RpcClient
+from nodelease.scheduler.service.cpu_load import measure_load
+from nodelease.transport.paced_listener import CLIENT_PRIORITY, accept_connections
+from nodelease.transport.tls import Identity
+from nodelease.transport.tls_layer import HandshakePool
+
+METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+
+class Frontend:
+    def __init__(self, backend: Backend, handshakes: HandshakePool) -> None:
+        self._backend, self._handshakes = backend, handshakes
+        self._admission = AdmissionQueue()
+        self._keys = itertools.count(os.getpid() << 40)
+        self._open_requests: dict[int, web.Request] = {}  # By key, until their clients disconnect.
+        self._is_accepting = False
+
+    @classmethod
+    @contextlib.asynccontextmanager
+    async def open(cls, link_socket: socket.socket, handshakes: HandshakePool) -> AsyncIterator[Self]:
+        async with contextlib.AsyncExitStack() as stack:
+            await (client := RpcClient()).open(link_socket)
+            stack.callback(client.connection.close)
+            frontend = cls(client.create_proxy(Backend), handshakes)
+            await frontend._create_server(client.create_proxy(TokenStore), stack)
+            yield frontend
+
+    async def _create_server(self, token_store: TokenStore, stack: contextlib.AsyncExitStack) -> None:
+        backend = self._backend
+        encoded_config, name = await backend.get_settings()
+        config = msgspec.json.decode(encoded_config, type=SiteConfig)
+        authenticator = Authenticator(config, token_store, backend.save_revocation)
+        dashboard, relay = DashboardRoutes(config, backend, authenticator), LeaderRelay(config, name, backend)
+        stack.push_async_callback(dashboard.close)
+        stack.push_async_callback(relay.close)
+        runner = await create_runner(
+            [*self._list_routes(), *dashboard.list_routes()],
+            authenticator,
+            middlewares=[self._close_leftover_connection, LightCallAdmission().admit_call, relay.relay_call],
+        )
+        stack.push_async_callback(runner.cleanup)
+        self._server = cast(web.Server, runner.server)
+        self._context = create_api_context(config.tls_directory, Identity("scheduler", name))
+
+    def _list_routes(self) -> list[web.AbstractRouteDef]:
+        return [
+            *routes.list_endpoints(self._serve_operation),
+            Endpoint("GET", "/v1/clock", "viewer", self._read_clock),
+            Endpoint("GET", "/v1/leader", "viewer", self._find_leader),
+            web.route("*", "/v1/pilots/{name}/tasks{tail:.*}", self._redirect_to_pilot),
+            web.get("/metrics", self._get_metrics),
+        ]
+
+    async def accept_connections(self, listening_socket: socket.socket) -> None:
+        """Accept until cancelled. Each open connection is then closed after its next call."""
+        self._is_accepting = True
+        try:
+            await accept_connections(
+                listening_socket, self._context, self._server, self._handshakes, CLIENT_PRIORITY
+            )
+        finally:
+            self._is_accepting = False
+
+    async def report_status(self) -> None:
+        """Raise `UnavailableError` once the link has closed."""
+        while True:
+            load = await measure_load(self._handshakes)
+            keys = [key for key, request in self._open_requests.items() if request.transport is None]
+            for key in keys:
+                del self._open_requests[key]
+            await self._backend.report_status(keys, load.is_short_of_cpu)
+
+    @web.middleware
+    async def _close_leftover_connection(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        response = await handler(request)
+        if not self._is_accepting:
+            response.force_close()
+        return response
+
+    async def _serve_operation(self, endpoint: Endpoint, request: web.Request) -> web.Response:
+        body_bytes = get_body_bytes(endpoint, request)
+        if routes.is_unqueued(endpoint.function, body_bytes):
+            call = await self._parse_call(endpoint, request)
+        else:
+            await self._admission.wait_for_admission(get_principal(request).user, body_bytes, request.read)
+            if request.transport is None:
+                raise UnavailableError("the client disconnected while its call was waiting")
+            call = await self._admission.run_call(self._parse_call(endpoint, request))
+        return await self._forward_call(self._backend.serve_call, call, request)
+
+    async def _parse_call(self, endpoint: Endpoint, request: web.Request) -> ApiCall:
+        arguments = await endpoint.parse_arguments(request)
+        body = b"" if arguments.pop("body", None) is None else await receive_body(request)
+        ordering = (*parse_copy(request), request.query.get("term"))
+        target = Target(request.path, dict(request.match_info), arguments, *ordering)
+        return ApiCall(next(self._keys), endpoint.name, get_principal(request), target, body)
+
+    async def _forward_call(
+        self, method: Callable[[ApiCall], Awaitable[Answer]], call: ApiCall, request: web.Request
+    ) -> web.Response:
+        self._open_requests[call.key] = request
+        try:
+            answer = _require_content(await method(call), request)
+        finally:
+            self._open_requests.pop(call.key, None)
+        return create_response(msgspec.Raw(answer.content) if answer.is_json else answer.content)
+
+    async def _redirect_to_pilot(self, request: web.Request) -> web.Response:
+        target = Target(request.path, dict(request.match_info))
+        call = ApiCall(next(self._keys), "", get_principal(request), target)
+        return await self._forward_call(self._backend.locate_pilot, call, request)
+
+    async def _read_clock(self, request: web.Request) -> ClockReading:
+        answer = _require_content(await self._backend.read_clock(), request)
+        return msgspec.json.decode(answer.content, type=ClockReading)
+
+    async def _find_leader(
+        self, request: web.Request, other_than: str = "", wait: Wait = 0.0
+    ) -> LeaderAddress:
+        """Return the leader that this replica knows, as soon as its `host:port` is not `other_than`."""
+        return LeaderAddress(await self._backend.find_leader(other_than, wait))
+
+    async def _get_metrics(self, _: web.Request) -> web.Response:
+        text = await self._backend.render_metrics()
+        return web.Response(body=text, headers={"Content-Type": METRICS_CONTENT_TYPE})
+
+
+def _require_content(answer: Answer, request: web.Request) -> Answer:
+    """Raise the redirect that `answer` has instead."""
+    if answer.origin is not None:
+        raise web.HTTPTemporaryRedirect(answer.origin + request.raw_path)
+    if answer.term is not None:
+        raise web.HTTPTemporaryRedirect(request.url.update_query(term=answer.term))
+    return answer
