@@ -66,11 +66,11 @@ REGRESSION_SEEDS = {
     "growth_shortly_before_a_waiting_request": 1013496,
     "offer_of_an_emptied_node_beside_the_head": 1004025,
     "job_is_queued_again_after_its_kills": 9002327,
+    "optional_node_held_by_an_earlier_request": 1013780,
 }
 # This list only shrinks: a change that makes another seed fail is a regression.
 FAILING_SEEDS = {
     "floor_would_have_to_move_over_time": 1005243,
-    "optional_node_held_by_an_earlier_request": 1013780,
     "backfill_moves_the_head_beside_a_reservation": 1007982,
     "returned_node_stays_idle": 1008686,
     "idle_node_replaces_an_exiting_one": 9000582,

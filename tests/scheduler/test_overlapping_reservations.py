@@ -49,12 +49,7 @@ def test_request_on_idle_gpu_nodes_is_not_extended_into_their_reservation(plain_
         extend_run(cluster, request.id, 600)
 
 
-BOOKING_ORDER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the reservation that ends last is booked first"
-)
-
-
-@pytest.mark.parametrize("later_duration_s", [600, pytest.param(1500, marks=BOOKING_ORDER)])
+@pytest.mark.parametrize("later_duration_s", [600, 1500])
 def test_request_is_granted_before_a_later_reservation(later_duration_s):
     cluster = create_busy_cluster(2, 1)
     create_reservation(cluster, "own", 1, gpus=0, duration_s=1500)
@@ -64,16 +59,16 @@ def test_request_is_granted_before_a_later_reservation(later_duration_s):
     assert [request_nodes(cluster, 1, 1200, user).status for user in ("second", "user")] == ["granted"] * 2
 
 
-LASTING_NODES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a request keeps to the nodes on which its reservation lasts"
-)
-
-
-@pytest.mark.parametrize("has_gpu_reservation", [False, pytest.param(True, marks=LASTING_NODES)])
-def test_short_request_takes_idle_nodes_that_are_reserved_only_for_later(has_gpu_reservation):
+@pytest.mark.parametrize("has_gpu_reservation", [False, True])
+def test_short_request_takes_idle_nodes_unless_that_could_break_its_reservation(has_gpu_reservation):
+    """If it took the GPU nodes, the second request would need the only nodes on which the third can last."""
     cluster = create_busy_cluster(2, 2)
     create_reservation(cluster, "long", 2, gpus=0, duration_s=7200)
     create_reservation(cluster, "short", 2, gpus=0, duration_s=1800, user="second")
     if has_gpu_reservation:
         create_reservation(cluster, "gpu", 2, gpus=1, start_after_s=3600, duration_s=3600, user="third")
-    assert request_nodes(cluster, 2, 60).nodes == cluster.gpu_names
+    expected_names = cluster.plain_names if has_gpu_reservation else cluster.gpu_names
+    assert request_nodes(cluster, 2, 60).nodes == expected_names
+    assert request_nodes(cluster, 2, 1700, "second").status == "granted"
+    cluster.advance_time(100)
+    assert request_nodes(cluster, 2, 7000).status == "granted"

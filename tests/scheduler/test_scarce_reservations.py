@@ -329,9 +329,6 @@ def test_second_gpu_reservation_is_accepted_after_a_short_and_a_long_plain_one()
     assert [cluster.get_run(run_id).status for run_id in run_ids] == ["granted"] * 3
 
 
-@pytest.mark.xfail(
-    reason="a request can use each of its user's reservations", raises=AssertionError, strict=True
-)
 def test_short_request_leaves_the_lasting_nodes_to_its_users_longer_reservation():
     cluster = create_cluster(3, 3)
     create_reservation(cluster, "gpu", 3, gpus=1, start_after_s=400, user="other")

@@ -198,7 +198,7 @@ def count_urgent_available_nodes(ledger: Ledger, requester: Principal | None) ->
     """Return how many nodes a short request could get now. Without `requester`: no reservation, no quota."""
     schedule, now_s = create_schedule(ledger, Scope.URGENT), ledger.now_s
     timeline = schedule.timeline
-    with schedule.reservations.lift_reservations(requester.user if requester else ""):
+    with timeline.lift_reservations(requester.user if requester else ""):
         count = sum(timeline.count_by_pool(timeline.list_all_pools(), now_s, now_s).values())
     if requester is None or (quota := _get_urgent_quota(ledger, requester)) is None:
         return count
@@ -246,30 +246,28 @@ def check_extension(ledger: Ledger, run: Run, walltime_s: float, end_time_s: flo
     reservations, interval = schedule.reservations, (start_time_s, end_time_s)
 
     def iterate_waiting_demands(pool: Pool, count: int) -> Iterator[Demand]:
-        if timeline.count_free_nodes(pool, *interval, count) < count:
-            for booking in timeline.bookings:
-                if (
-                    pool in booking.counts
-                    and booking.start_time_s < end_time_s
-                    and start_time_s < booking.end_time_s
-                ):
-                    yield booking.demand
+        for booking in timeline.bookings:
+            start_s, end_s = max(start_time_s, booking.start_time_s), min(end_time_s, booking.end_time_s)
+            if (
+                pool in booking.counts
+                and start_s < end_s
+                and timeline.count_free_nodes(pool, start_s, end_s, count) < count
+            ):
+                yield booking.demand
         # Nothing is booked on a node that is out of service, but a reservation may need it after its return.
-        for reservation in reservations.list_reservations():
+        for reservation in reservations.shortages:
             if reservations.count_missing_nodes(reservation, *interval) and timeline.partition.filter_pools(
                 reservation, [pool], start_time_s
             ):
                 yield reservation
 
-    charged_reservations = reservations.list_charged_reservations(run.record.user, run.owner)
-    with reservations.lift_for_extension(run, charged_reservations):
+    user = run.record.user if run.record.urgent else ""  # A job uses no reservation of its user.
+    with timeline.lift_reservations(user, run.owner):
         for pool, count in schedule.claims.count_by_pool(run.nodes.values()).items():
             if demand := next(iterate_waiting_demands(pool, count), None):
                 raise ConflictError(
                     f"$walltime_s cannot be granted: {demand.id} waits for the nodes", walltime_s=walltime_s
                 )
-    if charged_reservations and run.record.urgent:  # The added time can need more of their nodes.
-        run.record.urgent.scarce_node_count = None
 
 
 def select_releasable_nodes(ledger: Ledger, pilot: Pilot, nodes: list[Node]) -> list[Node]:

@@ -5,14 +5,16 @@ while it can be met, unless a request of higher priority needs its nodes.
 """
 
 import contextlib
+import functools
 import itertools
 import math
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.planning.bookings import Booking, distribute_nodes
+from nodelease.scheduler.planning.charges import Charges
 from nodelease.scheduler.planning.claims import Claims
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.lateness import is_late
@@ -30,22 +32,26 @@ LISTED_TIMES_PER_STEP = 20
 
 class UrgentSchedule:
     def __init__(
-        self, ledger: Ledger, partition: Partition, requests: list[Demand], reservations: list[Demand]
+        self,
+        ledger: Ledger,
+        partition: Partition,
+        requests: list[Demand],
+        reservations: list[Demand],
+        charges: Charges,
     ) -> None:
         self._ledger, self._now_s = ledger, ledger.now_s
         self._margin_s = ledger.timeouts.substitution_timeout_s  # For an ordinary handoff.
-        self.timeline = ShiftableTimeline(ledger, partition, is_urgent=True)
+        self.timeline = ShiftableTimeline(ledger, partition, is_urgent=True, charges=charges)
         self.claims = Claims(ledger, partition)
         self.bookings: dict[Demand, Booking] = {}  # Of the admitted requests.
         self.waiting_requests: dict[Demand, Booking | None] = {}  # With what each gets if lost nodes rejoin.
-        self.reservations = ReservationBookings(ledger, self.timeline, requests, self.bookings)
+        self.reservations = ReservationBookings(ledger, self.timeline)
         self._has_competition = len(requests) > 1
         self._substitute_counts: dict[Demand, int] = {}  # Booked beyond what the request commits.
         self._reorder_budget, self._search_budget = MAX_REORDERED_BOOKING_COUNT, MAX_SEARCH_STEP_COUNT
-        # A use counts against the user's first reservation that it suits, so the scarcest one is first.
+        # If nodes have failed, the reservations that the fewest nodes suit are kept first.
         reservations.sort(key=lambda demand: self.timeline.count_possible_nodes(demand, self._now_s))
-        self._deferred_users = self.reservations.list_deferred_users(reservations)
-        for reservation in sorted(reservations, key=lambda demand: demand.user in self._deferred_users):
+        for reservation in reservations:
             self.reservations.book_reservation(reservation)
         self._admit_requests(requests)
 
@@ -82,6 +88,8 @@ class UrgentSchedule:
         for demand in demands:
             if demand in self.bookings:
                 self._enlarge_booking(demand)
+                if self.get_node_count(self.bookings[demand]) < demand.node_count:
+                    self._exceed_cover(demand, functools.partial(self._enlarge_booking, demand))
         for demand in demands:
             if demand.min_node_count < demand.node_count or demand.id not in self._ledger.handoffs:
                 self._book_substitutes(demand)
@@ -92,23 +100,42 @@ class UrgentSchedule:
         pools = timeline.list_pools(demand, self.get_first_start_time(demand), with_lost=True)
         if all(pool.health == "usable" for pool in pools):
             return None
-        with self.lift_reservations(demand):
-            booking = self.find_booking(
-                demand, demand.min_node_count, self.count_present_nodes(demand), pools
-            )
-            if booking and self._ledger.is_recovering:  # No later request is admitted on these nodes.
-                timeline.add_booking(booking)
+        booking = self.find_booking(demand, demand.min_node_count, self.count_present_nodes(demand), pools)
+        if booking and self._ledger.is_recovering:  # No later request is admitted on these nodes.
+            timeline.add_booking(booking)
         return booking
 
     def _admit_peer(self, demand: Demand, flexible_demands: list[Demand]) -> bool:
-        """If `demand` does not fit, retry with outlasting requests counted against scarcer reservations."""
-        if self._admit_again(demand) or self._admit_minimum(demand, flexible_demands):
-            return True
-        reservations = self.reservations
-        is_changed = reservations.allow_all_reservations(demand.user, demand.id) or (
-            demand.id in self._ledger.handoffs and reservations.charge_outlasting_runs(self._deferred_users)
-        )
-        return is_changed and self._admit_peer(demand, flexible_demands)
+        def admit_request() -> bool:
+            return self._admit_again(demand) or self._admit_minimum(demand, flexible_demands)
+
+        return admit_request() or self._exceed_cover(demand, admit_request)
+
+    def _exceed_cover(self, demand: Demand, book_nodes: Callable[[], bool]) -> bool:
+        """Call `book_nodes` with all reservations of the user. `demand` keeps only what it lacks."""
+        timeline = self.timeline
+        if timeline.charges.get_cover(demand.user, demand.id) is None:
+            return False
+        set_count = functools.partial(timeline.set_excess_count, demand.user, demand.id)
+        low_count, high_count = timeline.charges.excess_counts.get(demand.id, 0), demand.node_count
+        set_count(high_count)
+        if not book_nodes():
+            set_count(low_count)
+            return False
+        while low_count < high_count:
+            count, previous = (low_count + high_count) // 2, self.bookings[demand]
+            previous_bookings, shift_count = dict(self.bookings), timeline.shift_count
+            set_count(count)
+            if (
+                self._book_request(demand, previous.node_count, self.count_present_nodes(demand))
+                and self.bookings[demand].start_time_s <= previous.start_time_s
+            ):
+                high_count = count
+            else:
+                self._restore_bookings(previous_bookings, shift_count)
+                low_count = count + 1
+        set_count(high_count)
+        return True
 
     def _admit_again(self, demand: Demand) -> bool:
         """Book the optional nodes of the previous plan at once, so that no other request is put on them."""
@@ -149,7 +176,7 @@ class UrgentSchedule:
 
     def lift_reservations(self, demand: Demand) -> contextlib.AbstractContextManager[None]:
         """Meanwhile, the request can use the reservations of its user."""
-        return self.reservations.lift_reservations(demand.user, demand.end_time_s + self._margin_s, demand.id)
+        return self.timeline.lift_reservations(demand.user, demand.id, demand.end_time_s + self._margin_s)
 
     def count_present_nodes(self, demand: Demand) -> Counter[Pool]:
         return self.claims.count_by_pool(self.claims.list_previous_nodes(demand.id))
@@ -202,16 +229,14 @@ class UrgentSchedule:
         """Return the earliest booking on `pools`, by default all usable ones that suit `demand`."""
         timeline = self.timeline
         pools = pools or timeline.list_pools(demand, self.get_first_start_time(demand))
-        for start_time_s in self._iterate_start_times(demand, node_count, pools):
-            end_time_s = self._get_end_time(demand, start_time_s)
-            free_counts = timeline.count_by_pool(pools, start_time_s, end_time_s, node_count)
-            quotas = timeline.choose_quotas(demand, start_time_s, free_counts, node_count, present_counts)
-            if sum(quotas.values()) >= node_count:
-                counts = distribute_nodes(quotas, node_count, present_counts)
-                is_movable = not self.reservations.has_user(demand.user)
-                return Booking(
-                    demand, start_time_s, end_time_s, counts, present_counts if is_movable else None
-                )
+        with self.lift_reservations(demand):
+            for start_time_s in self._iterate_start_times(demand, node_count, pools):
+                end_time_s = self._get_end_time(demand, start_time_s)
+                free_counts = timeline.count_by_pool(pools, start_time_s, end_time_s, node_count)
+                quotas = timeline.choose_quotas(demand, start_time_s, free_counts, node_count, present_counts)
+                if sum(quotas.values()) >= node_count:
+                    counts = distribute_nodes(quotas, node_count, present_counts)
+                    return Booking(demand, start_time_s, end_time_s, counts, present_counts)
         return None
 
     def count_obtainable_nodes(self, demand: Demand) -> int:
@@ -236,13 +261,26 @@ class UrgentSchedule:
         if rank_booking(booking) > (False, first_time_s) and self._search_budget > 0:
             all_pools = timeline.list_pools(demand, first_time_s)
             for pools in timeline.list_alternatives(demand, all_pools, node_count):
-                shift_count = timeline.shift_count
-                if timeline.make_room(pools):
-                    other = self.find_booking(demand, node_count, present_counts, pools)
-                    if rank_booking(other) < rank_booking(booking):
-                        return other
+                for make_room in (
+                    timeline.make_room,
+                    functools.partial(self._fit_request, demand, node_count),
+                ):
+                    shift_count = timeline.shift_count
+                    if make_room(pools):
+                        other = self.find_booking(demand, node_count, present_counts, pools)
+                        if rank_booking(other) < rank_booking(booking):
+                            return other
                     timeline.undo_shifts(shift_count)
         return booking
+
+    def _fit_request(self, demand: Demand, node_count: int, pools: list[Pool]) -> bool:
+        """Search for the moves that let `demand` start at once on `pools`, and return whether some do."""
+        timeline, start_time_s = self.timeline, self.get_first_start_time(demand)
+        if len(timeline.totals) == 1 or timeline.count_capacity(pools, start_time_s) < node_count:
+            return False
+        booking = Booking(demand, start_time_s, self._get_end_time(demand, start_time_s), {}, {})
+        timeline.remove_booking(timeline.fit_nodes(booking, pools, node_count))
+        return booking.node_count == node_count
 
     def _is_at_risk(self, booking: Booking) -> bool:
         """Return whether the booking needs late nodes. Another order may give it other pools."""
@@ -256,28 +294,20 @@ class UrgentSchedule:
         )
 
     def _book_request(self, demand: Demand, node_count: int, present_counts: Mapping[Pool, int]) -> bool:
-        with self.lift_reservations(demand):
-            if previous := self.bookings.pop(demand, None):
-                self.timeline.remove_booking(previous)
-            booking = self._find_booking_by_shifts(demand, node_count, present_counts)
-            if kept_booking := booking or previous:
-                self.bookings[demand] = self.timeline.add_booking(kept_booking)
+        shift_count = self.timeline.shift_count
+        if previous := self.bookings.pop(demand, None):
+            self.timeline.remove_booking(previous)
+        if (booking := self._find_booking_by_shifts(demand, node_count, present_counts)) is None:
+            self.timeline.undo_shifts(shift_count)
+        if kept_booking := booking or previous:
+            self.bookings[demand] = self.timeline.add_booking(kept_booking)
         return booking is not None
 
     def _replace_bookings(self, bookings: dict[Demand, Booking]) -> None:
-        with contextlib.ExitStack() as stack:
-            for user in reversed(self._deferred_users):
-                stack.enter_context(self.reservations.lift_reservations(user))
-            for demand in self.bookings:
-                stack.enter_context(self.lift_reservations(demand))
-            if bookings:  # Any user's reservation may have moved to their nodes meanwhile.
-                end_time_s = max(demand.end_time_s for demand in bookings) + self._margin_s
-                for user in reversed(self.reservations.list_users()):
-                    stack.enter_context(self.reservations.lift_reservations(user, end_time_s))
-            while self.bookings:
-                self.timeline.remove_booking(self.bookings.popitem()[1])
-            for demand, booking in bookings.items():
-                self.bookings[demand] = self.timeline.add_booking(booking)
+        while self.bookings:
+            self.timeline.remove_booking(self.bookings.popitem()[1])
+        for demand, booking in bookings.items():
+            self.bookings[demand] = self.timeline.add_booking(booking)
 
     def _admit_request(self, demand: Demand, node_count: int) -> bool:
         """Book `node_count` nodes for `demand`, if necessary with the admitted requests in another order.
@@ -306,9 +336,9 @@ class UrgentSchedule:
             self._restore_bookings(previous_bookings, shift_count)
         return is_booked
 
-    def _enlarge_booking(self, demand: Demand) -> None:
-        """Book as many nodes as can be had by the deadline."""
-        low_count = self.get_node_count(self.bookings[demand])
+    def _enlarge_booking(self, demand: Demand) -> bool:
+        """Book as many nodes as can be had by the deadline, and return whether those are more."""
+        previous_count = low_count = self.get_node_count(self.bookings[demand])
         high_count = count = demand.node_count
         while low_count < high_count:
             if self._admit_request(demand, count):
@@ -316,9 +346,7 @@ class UrgentSchedule:
             else:
                 high_count = count - 1
             count = (low_count + high_count + 1) // 2
-        is_short = low_count < demand.node_count
-        if is_short and self.reservations.allow_all_reservations(demand.user, demand.id):
-            self._enlarge_booking(demand)
+        return low_count > previous_count
 
     def _book_substitutes(self, demand: Demand) -> None:
         """Book one more node for each that is late, if the admitted requests have time to wait for it."""
@@ -338,13 +366,11 @@ class UrgentSchedule:
                 del self._substitute_counts[demand]
 
     def _advance_booking(self, booking: Booking) -> None:
-        demand = booking.demand
-        with self.lift_reservations(demand):
-            self.timeline.remove_booking(booking)
-            earliest = self.find_booking(demand, booking.node_count, booking.counts)
-            if earliest is not None and earliest.start_time_s < booking.start_time_s:
-                booking = earliest
-            self.bookings[demand] = self.timeline.add_booking(booking)
+        self.timeline.remove_booking(booking)
+        earliest = self.find_booking(booking.demand, booking.node_count, booking.counts)
+        if earliest is not None and earliest.start_time_s < booking.start_time_s:
+            booking = earliest
+        self.bookings[booking.demand] = self.timeline.add_booking(booking)
 
 
 def _list_orders(demand: Demand, admitted: list[Demand]) -> list[list[Demand]]:

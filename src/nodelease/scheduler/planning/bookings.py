@@ -16,14 +16,8 @@ class Booking:
     start_time_s: float
     end_time_s: float
     counts: PoolCounts
-    # The part of `counts` that `make_room` leaves in its pools. With None, that is all of it.
+    # The part of `counts` that a shift leaves in its pools. With None, that is all of it.
     fixed_counts: Mapping[Pool, int] | None = None
-    remainder: "Booking | None" = None  # What `split_reservations` has made of its later part.
-
-    @property
-    def last_time_s(self) -> float:
-        """Its end before any split."""
-        return self.remainder.last_time_s if self.remainder else self.end_time_s
 
     @property
     def node_count(self) -> int:
@@ -33,7 +27,7 @@ class Booking:
 class StepFunction:
     """`values[i]` holds from `times_s[i]` until `times_s[i + 1]`."""
 
-    def __init__(self, increments: Mapping[float, int]) -> None:
+    def __init__(self, increments: Mapping[float, int] = {}) -> None:
         self.times_s = [-math.inf, *sorted(increments)]
         self.values = list(itertools.accumulate(map(increments.__getitem__, self.times_s[1:]), initial=0))
 

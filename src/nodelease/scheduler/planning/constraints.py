@@ -35,6 +35,11 @@ class Constraints(NamedTuple):
     task_sizes: frozenset[NodeSize] = frozenset()  # If there are any, one of them must fit on the node.
     excluded_names: frozenset[str] = frozenset()  # The batch system would not start a transfer there.
 
+    @property
+    def scarcity(self) -> tuple[int, int, int]:
+        """Orders first the constraints that the most nodes are likely to meet."""
+        return self.gpus, self.memory_mb, len(self.labels)
+
     def matches_kind(self, kind: NodeKind) -> bool:
         return (
             self.labels <= kind.labels

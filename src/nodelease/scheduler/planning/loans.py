@@ -62,7 +62,11 @@ class LoanPlanner:
 
         def copy_timeline(original: ShiftableTimeline) -> ShiftableTimeline:
             timeline = ShiftableTimeline(
-                ledger, original.partition, is_urgent=original.is_urgent, end_times_s=end_times_s
+                ledger,
+                original.partition,
+                is_urgent=original.is_urgent,
+                end_times_s=end_times_s,
+                charges=original.charges,
             )
             for booking in original.bookings:
                 if booking.demand.kind == "urgent":
@@ -71,7 +75,7 @@ class LoanPlanner:
                     )
                     timeline.add_booking(dataclasses.replace(booking, end_time_s=end_time_s))
                 elif booking.demand is not head.demand:
-                    timeline.add_booking(booking)
+                    timeline.add_booking(dataclasses.replace(booking))
             return timeline
 
         timelines = QueueTimelines(

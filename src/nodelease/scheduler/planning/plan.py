@@ -8,6 +8,7 @@ from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Clean, Fenced
 from nodelease.scheduler.planning.admission import UrgentSchedule
 from nodelease.scheduler.planning.backfill import QueuePlanner
+from nodelease.scheduler.planning.charges import Charges
 from nodelease.scheduler.planning.demands import ANY_NODE, Demand, create_entry_demand, create_growth_demand
 from nodelease.scheduler.planning.loans import LoanPlanner
 from nodelease.scheduler.planning.offers import IdleNodes, OfferPlanner
@@ -34,11 +35,8 @@ def create_schedule(
         max(ledger.now_s, max(end_times_s, default=-math.inf)) + ledger.timeouts.substitution_timeout_s
     )
     all_reservations = sorted(demands["reservation"].values(), key=lambda demand: demand.sequence)
-    reservations = [demand for demand in all_reservations if demand.start_time_s <= horizon_s]
-    reservations += _list_later_scarcer_reservations(reservations, all_reservations, horizon_s)
-    if len({d.constraints for d in (*reservations, *new_demands) if d.kind == "reservation"}) > 1:
-        # The longest is booked first, so that it gets the nodes that no later reservation needs.
-        reservations.sort(key=lambda demand: -demand.end_time_s)
+    new_reservations = [demand for demand in new_demands if demand.kind == "reservation"]
+    charges = Charges(ledger, requests, [*all_reservations, *new_reservations])
     first_demands = [
         *all_reservations,
         *sorted(requests, key=lambda demand: demand.queue_position),
@@ -55,36 +53,27 @@ def create_schedule(
     elif ledger.plan:  # With other pools, the two scopes could take turns to change an assignment.
         constraints += ledger.plan.partition.constraints
         label_keys += ledger.plan.partition.label_keys
-    schedule = UrgentSchedule(ledger, get_partition(constraints, label_keys), requests, reservations)
+    reservations = _list_reservations(all_reservations, charges, horizon_s)
+    schedule = UrgentSchedule(ledger, get_partition(constraints, label_keys), requests, reservations, charges)
     # These are booked after the requests, so that every scope gives a request the same nodes.
-    booked_reservations, last_start_time_s = (
-        set(reservations),
-        end_time_s + ledger.timeouts.substitution_timeout_s,
-    )
-    for demand in all_reservations:
-        if demand not in booked_reservations and demand.start_time_s <= last_start_time_s:
-            schedule.timeline.split_reservations(horizon_s)
+    last_start_time_s = end_time_s + ledger.timeouts.substitution_timeout_s
+    for demand in _list_reservations(all_reservations, charges, last_start_time_s):
+        if demand not in schedule.reservations.shortages:
             schedule.reservations.book_reservation(demand)
     return schedule
 
 
-def _list_later_scarcer_reservations(
-    current: list[Demand], reservations: list[Demand], horizon_s: float
-) -> list[Demand]:
-    """Return those after `horizon_s` that restrict the nodes on which one of `current` can last."""
-    end_times_s = {
-        demand.constraints: demand.end_time_s for demand in sorted(current, key=lambda d: d.end_time_s)
-    }
-    later = (
-        demand
-        for demand in reservations
-        if horizon_s < demand.start_time_s
-        and any(
-            demand.start_time_s < end_time_s and not constraints.is_subset(demand.constraints)
-            for constraints, end_time_s in end_times_s.items()
-        )
-    )
-    return heapq.nsmallest(MAX_LATER_RESERVATION_COUNT, later, key=lambda demand: demand.start_time_s)
+def _list_reservations(reservations: list[Demand], charges: Charges, time_s: float) -> list[Demand]:
+    """Return those that start by `time_s`, and later ones that restrict the nodes on which these can last."""
+    selected = [demand for demand in reservations if demand.start_time_s <= time_s]
+    if charges.has_scarce_nodes:
+        end_time_s = max((demand.end_time_s for demand in selected), default=-math.inf)
+        later = (demand for demand in reservations if demand.start_time_s > time_s)
+        for demand in heapq.nsmallest(MAX_LATER_RESERVATION_COUNT, later, key=lambda d: d.start_time_s):
+            if demand.start_time_s < end_time_s:
+                selected.append(demand)
+                end_time_s = max(end_time_s, demand.end_time_s)
+    return selected
 
 
 def compute_plan(ledger: Ledger, scope: Scope, new_demands: Collection[Demand] = ()) -> Plan:

@@ -11,10 +11,7 @@ from nodelease.scheduler.planning.demands import ANY_NODE, Demand
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
 from nodelease.scheduler.planning.results import QueueHead
 from nodelease.scheduler.planning.selection import get_max_node_count
-from nodelease.scheduler.planning.shifts import ShiftableTimeline
-
-# After this many steps, a plan backfills only the entries that fit without a shift. It bounds its duration.
-MAX_SHIFT_STEP_COUNT = 50_000
+from nodelease.scheduler.planning.shifts import MAX_SHIFT_STEP_COUNT, ShiftableTimeline
 
 
 def get_required_headroom(ledger: Ledger, demand: Demand) -> int:
@@ -144,7 +141,6 @@ class QueueTimelines:
         for counts in self.supply.partition.split_by_label(demand, supply_counts):
             marks, firm_counts = self._get_shift_marks(), self.urgent.count_by_pool(counts, *interval)
             needed_counts = distribute_nodes(counts, demand.firm_node_count, firm_counts)
-            self.urgent.split_reservations(start_time_s)
             if self.urgent.keep_free_nodes(needed_counts, *interval) and (
                 quotas := self.find_quotas(
                     demand, start_time_s, kill_time_s, present_counts, with_lost=with_lost, pools=pools
@@ -170,7 +166,6 @@ class QueueTimelines:
         head = best[0]
         if demand.firm_node_count:
             end_time_s = self.get_end_time(demand, head.due_time_s)
-            self.urgent.split_reservations(head.due_time_s)
             self.urgent.keep_free_nodes(head.counts, head.due_time_s, end_time_s)
         return head
 

@@ -1,95 +1,163 @@
 """Moves pilots' floors and bookings between pools, to make room for a demand that fewer pools suit."""
 
-import dataclasses
 import functools
 import math
-import sys
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import NamedTuple
 
 from nodelease.scheduler.entities import Pilot
 from nodelease.scheduler.planning.bookings import Booking, StepFunction, distribute_nodes
+from nodelease.scheduler.planning.charged_timeline import ChargedTimeline
 from nodelease.scheduler.planning.demands import ANY_NODE, Demand
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
-from nodelease.scheduler.planning.timeline import Timeline
+
+# After this many steps of one search, or of all on a timeline, only moves to free nodes are tried.
+MAX_SEARCH_STEP_COUNT = 10_000
+MAX_SHIFT_STEP_COUNT = 50_000
+MAX_CHAIN_LENGTH = 30
+_ANY_DEMAND = Demand("", "entry")
 
 
-class _Need(NamedTuple):
-    counts: Mapping[Pool, int]
+class _Move(NamedTuple):
+    """Up to `max_count` nodes of a booking or of a pilot's floor can go to `target`."""
+
+    target: Pool
+    max_count: int
     start_time_s: float
     end_time_s: float
+    apply: Callable[[int], None]
 
 
-class ShiftableTimeline(Timeline):
-    shift_step_count = 0  # The pairs of a booking and a pool that `make_room` may have examined.
+class ShiftableTimeline(ChargedTimeline):
+    """A pilot can keep its floor on any of its nodes, and a booking can use any node that suits it, except
+    for its `fixed_counts`. Each keeps the same nodes throughout.
+    """
+
+    shift_step_count = 0  # The bookings and the moves that have been examined.
+    _max_step_count = 0  # Of the present search.
 
     @functools.cached_property
     def _shifts(self) -> list[Callable[[], None]]:
         """What has been moved, as calls that reverse it."""
         return []
 
-    def make_room(self, pools: list[Pool], limit: int = sys.maxsize, kept: _Need | None = None) -> bool:
-        """Free nodes of `pools` at the cost of unbooked nodes of others, and return whether any has moved.
+    def _iterate_moves(
+        self, source: Pool, time_s: float | None, excluded_pools: Collection[Pool]
+    ) -> Iterator[_Move]:
+        """Yield the ways to free nodes of `source` at `time_s`, or with None at any time."""
+        self.shift_step_count += 1 + len(self.bookings)
+        now_s = self._ledger.now_s
+        for pilot, held_count in self._divided_pilots.get(source, ()) if source.health == "usable" else ():
+            allowance = self._floor_allowances[pilot]
+            for target in list(allowance) if time_s is None or time_s < pilot.end_time_s else ():
+                self.shift_step_count += 1
+                if (kept_count := held_count - allowance.get(source, 0)) <= 0:
+                    break
+                if allowance[target] and target.health == "usable" and target not in excluded_pools:
+                    apply = functools.partial(self._shift_floor, pilot, source, target)
+                    yield _Move(target, min(kept_count, allowance[target]), now_s, pilot.end_time_s, apply)
+        bookings = [
+            booking
+            for booking in self.bookings
+            if booking.fixed_counts is not None
+            and source in booking.counts
+            and (time_s is None or booking.start_time_s <= time_s < booking.end_time_s)
+        ]
+        for booking in bookings:
+            fixed_count = (booking.fixed_counts or {}).get(source, 0)
+            for target in self._list_substitute_pools(booking):
+                self.shift_step_count += 1
+                if (count := booking.counts.get(source, 0) - fixed_count) <= 0:
+                    break
+                if target not in excluded_pools:
+                    apply = functools.partial(self._shift_booking, booking, source, target)
+                    yield _Move(target, count, booking.start_time_s, booking.end_time_s, apply)
 
-        A pilot can keep its floor on any of its nodes, and a booking can use any node that suits it, except
-        for its `fixed_counts`. Each moves at most `limit` nodes, and leaves those of `kept` free.
-        """
+    def _move_to_free_nodes(self, move: _Move, count: int) -> None:
+        if count := self.count_free_nodes(move.target, move.start_time_s, move.end_time_s, count):
+            move.apply(count)
 
-        def count_spare_nodes(pool: Pool, start_time_s: float, end_time_s: float, count: int) -> int:
-            count = self.count_free_nodes(pool, start_time_s, end_time_s, count)
-            if count and kept and (kept_count := kept.counts.get(pool, 0)):
-                overlap = max(start_time_s, kept.start_time_s), min(end_time_s, kept.end_time_s)
-                if overlap[0] < overlap[1]:
-                    return max(0, self.count_free_nodes(pool, *overlap, count + kept_count) - kept_count)
-            return count
-
-        shift_count = self.shift_count
-        self.shift_step_count += (1 + len(self.bookings)) * len(self.totals)
-        for pool in (pool for pool in pools if pool.health == "usable"):
-            for pilot, held_count in self._divided_pilots.get(pool, ()):
-                allowance = self.allowances[pilot]
-                for other in [
-                    other for other in allowance if other not in pools and other.health == "usable"
-                ]:
-                    count = min(held_count - allowance.get(pool, 0), allowance[other], limit)
-                    if count := count and count_spare_nodes(
-                        other, self._ledger.now_s, pilot.end_time_s, count
-                    ):
-                        self._move_allowance(pilot, other, pool, count)
-                        self._shifts.append(
-                            functools.partial(self._move_allowance, pilot, pool, other, count)
-                        )
-        for booking in list(self.bookings) if len(self.totals) > len(pools) else ():
-            fixed_counts, interval = booking.fixed_counts, (booking.start_time_s, booking.end_time_s)
-            if fixed_counts is None or (
-                kept and (interval[0] >= kept.end_time_s or interval[1] <= kept.start_time_s)
-            ):
-                continue
-            movable_counts = +Counter({p: booking.counts.get(p, 0) - fixed_counts.get(p, 0) for p in pools})
-            if count := min(movable_counts.total(), limit):
-                others = (pool for pool in self._list_substitute_pools(booking) if pool not in pools)
-                if added_counts := distribute_nodes(
-                    {p: count_spare_nodes(p, *interval, count) for p in others}, count
-                ):
-                    counts = Counter(booking.counts) + Counter(added_counts)
-                    counts -= Counter(distribute_nodes(movable_counts, sum(added_counts.values())))
-                    self._shifts.append(functools.partial(self._move_booking, booking, booking.counts))
-                    self._move_booking(booking, dict(counts))
+    def make_room(self, pools: list[Pool]) -> bool:
+        """Move all that fits from `pools` to the free nodes of others, and return whether anything has."""
+        shift_count, excluded_pools = self.shift_count, set(pools)
+        for pool in pools if len(self.totals) > len(pools) else ():
+            for move in self._iterate_moves(pool, None, excluded_pools):
+                self._move_to_free_nodes(move, move.max_count)
         return self.shift_count > shift_count
 
-    def split_reservations(self, time_s: float) -> None:
-        """Let `make_room` give them other nodes from `time_s` on, as a plan that is made then could."""
-        for booking in list(self.bookings) if self._ledger.reservations else ():
-            if booking.demand.kind == "reservation" and booking.start_time_s < time_s < booking.end_time_s:
-                remainder = dataclasses.replace(booking, start_time_s=time_s)
-                self._shifts.append(functools.partial(self._join_booking, booking))
-                booking.end_time_s, booking.remainder, self.bookings[remainder] = time_s, remainder, None
+    def fit_nodes(
+        self, booking: Booking, pools: list[Pool], node_count: int, preferred_counts: Mapping[Pool, int] = {}
+    ) -> Booking:
+        """Add the empty `booking` with as many of `node_count` nodes of `pools` as fit after any moves."""
+        free_counts = self.count_by_pool(pools, booking.start_time_s, booking.end_time_s, node_count)
+        totals = {pool: self.totals[pool] for pool in pools}
+        counts = Counter(distribute_nodes(totals, node_count, preferred_counts) if preferred_counts else {})
+        counts = Counter({pool: min(count, preferred_counts.get(pool, 0)) for pool, count in counts.items()})
+        for limits in (free_counts, totals):
+            counts += Counter(distribute_nodes(Counter(limits) - counts, node_count - counts.total()))
+        booking.counts = dict(counts)
+        return self._fit_booking(booking)
 
-    def _join_booking(self, booking: Booking) -> None:
-        if (remainder := booking.remainder) and remainder in self.bookings:
-            del self.bookings[remainder]
-            booking.end_time_s, booking.remainder = remainder.end_time_s, remainder.remainder
+    def _fit_booking(self, booking: Booking) -> Booking:
+        """Add `booking`, make room for it, and then remove those of its nodes that still do not fit."""
+        interval = booking.start_time_s, booking.end_time_s
+        self.add_booking(booking)
+        self._max_step_count = min(self.shift_step_count + MAX_SEARCH_STEP_COUNT, MAX_SHIFT_STEP_COUNT)
+        for pool in list(booking.counts):
+            if len(self.totals) == 1 or not self._remove_excess(pool, *interval, set(), set()):
+                counts = Counter(booking.counts) - Counter({pool: self.find_excess(pool, *interval)[0]})
+                self._set_counts(booking, dict(counts))
+        return booking
+
+    def _remove_excess(
+        self,
+        pool: Pool,
+        start_time_s: float,
+        end_time_s: float,
+        chain: set[tuple[Pool, float]],
+        dead_ends: set[tuple[Pool, float]],
+    ) -> bool:
+        """Move bookings and floors until `pool` is not overbooked in the interval. Return whether it is so.
+
+        It searches for augmenting paths: a move can overbook its target, which is then treated alike.
+        `chain` has the pools and times that wait for this call, and `dead_ends` those where no move helps.
+        """
+        while (worst := self.find_excess(pool, start_time_s, end_time_s))[0] > 0:
+            excess, time_s = worst
+            if (key := (pool, time_s)) in chain or key in dead_ends:
+                return False
+            remaining_count = excess
+            for is_chained in (False, True):
+                for move in self._iterate_moves(pool, time_s, [pool]) if remaining_count > 0 else ():
+                    if not is_chained:
+                        self._move_to_free_nodes(move, min(remaining_count, move.max_count))
+                    elif self.shift_step_count < self._max_step_count and len(chain) < MAX_CHAIN_LENGTH:
+                        self._move_by_chain(
+                            move, min(remaining_count, move.max_count), chain | {key}, dead_ends
+                        )
+                    else:
+                        break
+                    if (remaining_count := self.find_excess(pool, time_s, time_s)[0]) <= 0:
+                        break
+            if remaining_count > 0:
+                dead_ends.update([key] if remaining_count >= excess else ())
+                return False
+        return True
+
+    def _move_by_chain(
+        self, move: _Move, count: int, chain: set[tuple[Pool, float]], dead_ends: set[tuple[Pool, float]]
+    ) -> None:
+        """Apply as much of `move` as further moves can make room for, up to `count` nodes."""
+        target = move.target, move.start_time_s, move.end_time_s
+        while count > 0:
+            shift_count, new_dead_ends = self.shift_count, set(dead_ends)
+            move.apply(count)
+            if self._remove_excess(*target, chain, new_dead_ends):
+                return
+            count -= self.find_excess(*target)[0]
+            self.undo_shifts(shift_count)
+        dead_ends |= new_dead_ends
 
     def _list_substitute_pools(self, booking: Booking) -> list[Pool]:
         """Return the pools that suit the booking's demand, and have the value of its `same_label`."""
@@ -126,7 +194,7 @@ class ShiftableTimeline(Timeline):
             for pools in self.list_alternatives(demand, self.list_pools(demand, self._ledger.now_s), 1):
                 if any(pool in present_counts for pool in pools):
                     self.make_room(pools)
-        self.keep_free_nodes(present_counts, start_time_s, end_time_s)
+        self.keep_free_nodes(present_counts, start_time_s, end_time_s, demand)
 
     def keep_idle_nodes(
         self,
@@ -138,38 +206,21 @@ class ShiftableTimeline(Timeline):
     ) -> None:
         """Move other bookings off the nodes that `demand` could have without a victim."""
         if len(pools) > 1 and self.bookings and demand.same_label is None:
-            self.split_reservations(start_time_s)
             counts = {p: self.unowned_counts[p] + self.count_released_nodes(p, start_time_s) for p in pools}
             free_counts = self.count_by_pool(pools, start_time_s, end_time_s, demand.node_count)
             needed_counts = Counter(distribute_nodes(counts, demand.node_count, free_counts))
-            self.keep_free_nodes(needed_counts | Counter(present_counts), start_time_s, end_time_s)
+            self.keep_free_nodes(needed_counts | Counter(present_counts), start_time_s, end_time_s, demand)
 
-    def keep_free_nodes(self, counts: Mapping[Pool, int], start_time_s: float, end_time_s: float) -> bool:
-        """Make room until `counts` are free during the interval, and return whether anything has moved."""
-        has_moved = False
-        for pool, count in counts.items():
-            if missing_count := count - self.count_free_nodes(pool, start_time_s, end_time_s, count):
-                has_moved |= self.make_room([pool], missing_count, _Need(counts, start_time_s, end_time_s))
-        return has_moved
-
-    def align_free_nodes(self, pools: list[Pool], count: int, start_time_s: float, end_time_s: float) -> None:
-        """If `count` nodes are free at all times, but in changing `pools`, try to free the same ones."""
-        interval = start_time_s, end_time_s
-        free_counts = Counter(self.count_by_pool(pools, *interval, count))
-        if len(pools) < 2 or free_counts.total() >= count:
-            return
-        if any(total < count for total in self.iterate_total_counts(pools, *interval)):
-            return
-        for pool in pools:
-            shift_count, previous_count = self.shift_count, free_counts.total()
-            if previous_count < count and self.keep_free_nodes(
-                free_counts + Counter({pool: count - previous_count}), *interval
-            ):
-                counts = Counter(self.count_by_pool(pools, *interval, count))
-                if counts.total() > previous_count:
-                    free_counts = counts
-                else:
-                    self.undo_shifts(shift_count)
+    def keep_free_nodes(
+        self, counts: Mapping[Pool, int], start_time_s: float, end_time_s: float, demand: Demand = _ANY_DEMAND
+    ) -> bool:
+        """Make room until `demand` can have `counts` in the interval. Return whether anything has moved."""
+        shift_count, interval = self.shift_count, (start_time_s, end_time_s)
+        if len(self.totals) > 1 and any(
+            self.count_free_nodes(p, *interval, n) < n for p, n in counts.items()
+        ):
+            self.remove_booking(self._fit_booking(Booking(demand, *interval, dict(counts))))
+        return self.shift_count > shift_count
 
     @property
     def shift_count(self) -> int:
@@ -180,17 +231,27 @@ class ShiftableTimeline(Timeline):
         while len(self._shifts) > shift_count:
             self._shifts.pop()()
 
-    def _move_booking(self, booking: Booking, counts: PoolCounts) -> None:
-        if booking in self.bookings:  # Otherwise it has been replaced since the move that is reversed.
+    def _set_counts(self, booking: Booking, counts: PoolCounts) -> None:
+        if booking in self.bookings:
             self._change_counts(booking, -1)
-            booking.counts = counts
+        booking.counts = counts
+        if booking in self.bookings:
             self._change_counts(booking, 1)
+
+    def _shift_booking(self, booking: Booking, source: Pool, target: Pool, count: int) -> None:
+        self._shifts.append(functools.partial(self._set_counts, booking, booking.counts))
+        counts = Counter(booking.counts) + Counter({target: count}) - Counter({source: count})
+        self._set_counts(booking, dict(counts))
+
+    def _shift_floor(self, pilot: Pilot, source: Pool, target: Pool, count: int) -> None:
+        self._shifts.append(functools.partial(self._move_allowance, pilot, source, target, count))
+        self._move_allowance(pilot, target, source, count)
 
     def _move_allowance(self, pilot: Pilot, source: Pool, target: Pool, count: int) -> None:
         released_counts, allowance = self._released_counts, self.allowances[pilot]
         for pool, change in ((source, -count), (target, count)):
             allowance[pool] = allowance.get(pool, 0) + change
             self._available_counts[pool] += change
-            released_counts.setdefault(pool, StepFunction({})).add_value(
+            released_counts.setdefault(pool, StepFunction()).add_value(
                 self._get_end_time(pilot), math.inf, -change
             )

@@ -55,7 +55,7 @@ class Timeline:
                     if allowance and len(counts) > 1:
                         self._divided_pilots[pool].append((pilot, count))
         self._available_subsets: dict[tuple[Status, float], list[_Subset]] = {}
-        self._booked_counts: dict[Pool, StepFunction] = {}
+        self._booked_counts: dict[Pool, StepFunction] = defaultdict(StepFunction)
         self.bookings: dict[Booking, None] = {}
 
     @functools.cached_property
@@ -159,6 +159,17 @@ class Timeline:
         if can_gain and (released := self._released_counts.get(pool)):
             free_count = available_count + min(released.get_value(t) - count for t, count in steps)
         return max(0, int(min(free_count, limit)))
+
+    def find_excess(self, pool: Pool, start_time_s: float, end_time_s: float) -> tuple[int, float]:
+        """Return by how many nodes `pool` is overbooked at worst in the interval, and when."""
+        available_count, booked = self._available_counts[pool], self._booked_counts[pool]
+        first, last = booked.get_index_range(start_time_s, end_time_s)
+        if max(booked.values[first:last]) <= available_count:
+            return 0, start_time_s
+        released = self._released_counts.get(pool) or StepFunction()
+        steps = zip((start_time_s, *booked.times_s[first + 1 : last]), booked.values[first:last], strict=True)
+        excess, time_s = max((count - released.get_value(t) - available_count, t) for t, count in steps)
+        return max(0, excess), time_s
 
     def list_pools(self, demand: Demand, start_time_s: float, *, with_lost: bool = False) -> list[Pool]:
         """Return the pools that `demand` can use, the least contended first."""
@@ -317,13 +328,9 @@ class Timeline:
     def remove_booking(self, booking: Booking) -> None:
         del self.bookings[booking]
         self._change_counts(booking, -1)
-        if booking.remainder:
-            self.remove_booking(booking.remainder)
 
     def _change_counts(self, booking: Booking, sign: int) -> None:
         for pool, count in booking.counts.items():
-            if pool not in self._booked_counts:
-                self._booked_counts[pool] = StepFunction({})
             self._booked_counts[pool].add_value(booking.start_time_s, booking.end_time_s, sign * count)
 
 

@@ -103,26 +103,25 @@ class RequestPlanner:
             plan.assignments[demand.id] = Assignment(demand, plan.partition, booking.start_time_s)
             return []
         counted_nodes: list[Node] = []
+        self._timeline.remove_booking(booking)
+        if self._ledger.reservations:
+            self._free_idle_nodes(booking, count)
         with self._schedule.lift_reservations(demand):
-            self._timeline.remove_booking(booking)
             selector = self._create_selector(booking, count)
-            quotas = dict(selector.quotas)
-            if is_distant:
-                assignment, counted_nodes = selector.select_victims_only()
-            else:
-                assignment = selector.select_nodes(may_reclaim=self._may_reclaim(demand))
-            taken_counts = self._claims.count_by_pool([*assignment.kill_times_s, *counted_nodes])
-            booking.counts = distribute_nodes(
-                quotas, max(booking.node_count, taken_counts.total()), taken_counts
-            )
-            if booking.fixed_counts is not None:
-                booking.fixed_counts = self._claims.count_by_pool(assignment.kill_times_s)
-            self._timeline.add_booking(booking)
+        quotas = dict(selector.quotas)
+        if is_distant:
+            assignment, counted_nodes = selector.select_victims_only()
+        else:
+            assignment = selector.select_nodes(may_reclaim=self._may_reclaim(demand))
+        taken_counts = self._claims.count_by_pool([*assignment.kill_times_s, *counted_nodes])
+        booking.counts = distribute_nodes(quotas, max(booking.node_count, taken_counts.total()), taken_counts)
+        booking.fixed_counts = self._claims.count_by_pool(assignment.kill_times_s)
+        self._timeline.add_booking(booking)
         if booking.start_time_s <= self._now_s:
             # A new leader does not settle for fewer nodes before it has heard from all.
             is_informed = not self._ledger.count_unreported_nodes()
             assignment.commit_node_count = count if is_informed else demand.node_count
-            assignment.scarce_node_count = self._schedule.reservations.minimize_scarce_count(booking)
+            assignment.scarce_node_count = self._timeline.charges.get_excess_count(demand)
         assignment.node_count, plan.assignments[demand.id] = count, assignment
         return counted_nodes
 
@@ -164,11 +163,6 @@ class RequestPlanner:
                         pool, start_time_s
                     )
                     free_counts[pool] = max(free_counts.get(pool, 0), min(count, unowned_count))
-        if scarce_pools := self._schedule.reservations.list_scarce_pools(booking.demand):
-            # The booking has only those that it needs, and an idle one is no reason to take more.
-            late_count = timeline.count_late_nodes(booking.demand).total()
-            for pool in scarce_pools & free_counts.keys():
-                free_counts[pool] = min(free_counts[pool], booking.counts.get(pool, 0) + late_count)
         return timeline.choose_quotas(booking.demand, start_time_s, free_counts, node_count, booking.counts)
 
     def _fits_with_delay(self, booking: Booking, node_count: int, delay_s: float) -> bool:
@@ -189,26 +183,23 @@ class RequestPlanner:
 
         return bisect.bisect_left(range(1, math.ceil(max_delay_s)), True, key=is_too_long)
 
+    def _free_idle_nodes(self, booking: Booking, node_count: int) -> None:
+        timeline, demand, shift_count = self._timeline, booking.demand, self._timeline.shift_count
+        pools = timeline.list_pools(demand, booking.start_time_s)
+        present_counts = self._schedule.count_present_nodes(demand)
+        timeline.keep_idle_nodes(demand, pools, present_counts, booking.start_time_s, booking.end_time_s)
+        if timeline.shift_count > shift_count:
+            with self._schedule.lift_reservations(demand):
+                has_room = self._fits_with_delay(booking, node_count, 0.0)
+            if not has_room:  # Another booking has moved onto its nodes.
+                timeline.undo_shifts(shift_count)
+
     def _create_selector(self, booking: Booking, node_count: int) -> NodeSelector:
         demand, start_time_s = booking.demand, booking.start_time_s
         handoff = self._ledger.handoffs.get(demand.id)
         previous = handoff.assignment if handoff else None
         if start_time_s <= self._now_s and previous and previous.commit_node_count:
             start_time_s = previous.start_time_s
-        if self._ledger.reservations:
-            pools = self._timeline.list_pools(demand, booking.start_time_s)
-            present_counts = self._schedule.count_present_nodes(demand)
-            shift_count, reservations = self._timeline.shift_count, self._schedule.reservations
-            lasting_count = reservations.count_lasting_nodes(booking)
-            self._timeline.keep_idle_nodes(
-                demand, pools, present_counts, booking.start_time_s, booking.end_time_s
-            )
-            # A booking may have moved onto its nodes, or onto the only ones on which its reservation lasts.
-            if (
-                not self._fits_with_delay(booking, node_count, 0.0)
-                or reservations.count_lasting_nodes(booking) < lasting_count
-            ):
-                self._timeline.undo_shifts(shift_count)
         kill_time_s = start_time_s + demand.grace_s
         if start_time_s > self._now_s:  # The grace counts from when the first victims were named.
             opened_time_s = handoff.opened_time_s if handoff else self._now_s

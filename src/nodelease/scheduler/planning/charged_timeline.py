@@ -1,0 +1,118 @@
+"""A timeline on which urgent requests share the nodes that are booked for their users' reservations."""
+
+import contextlib
+import functools
+import itertools
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+
+from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.planning.bookings import Booking
+from nodelease.scheduler.planning.charges import Charges, Use, compute_credits
+from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
+from nodelease.scheduler.planning.timeline import Timeline
+
+
+class ChargedTimeline(Timeline):
+    def __init__(
+        self,
+        ledger: Ledger,
+        partition: Partition,
+        *,
+        is_urgent: bool,
+        end_times_s: Mapping[str, float] = {},
+        charges: Charges | None = None,
+    ) -> None:
+        super().__init__(ledger, partition, is_urgent=is_urgent, end_times_s=end_times_s)
+        self.charges = charges or Charges(ledger, [], ())
+        # The next three are by user. Only users with a reservation have entries.
+        self._user_bookings: dict[str, dict[Booking, None]] = defaultdict(dict)
+        self._lifts: dict[str, list[Use]] = {}
+        self._credits: dict[str, dict[Pool, dict[float, int]]] = defaultdict(dict)
+
+    @functools.cached_property
+    def _running_requests(self) -> dict[str, list[tuple[str, float, PoolCounts]]]:
+        """By user: the owner, the end and the nodes of each."""
+        ledger, requests = self._ledger, defaultdict(list)
+        for group, nodes in ledger.availability.groups["firm"].items():
+            if group.owner and group.owner.startswith("urgent:"):
+                user = ledger.owners[group.owner].record.user
+                if user in self.charges.reservations:
+                    counts = nodes.count_by_pool(self.partition)
+                    requests[user].append((group.owner, self.get_available_time(group), counts))
+        return requests
+
+    def _iterate_requests(self, user: str) -> Iterator[tuple[str, float, float, PoolCounts]]:
+        """Yield the owner, the start, the end and the nodes of each running or booked request of `user`."""
+        for owner, end_time_s, counts in self._running_requests[user]:
+            yield owner, self._ledger.now_s, end_time_s, counts
+        for booking in self._user_bookings[user]:
+            if booking.demand.kind == "urgent":
+                yield booking.demand.id, booking.start_time_s, booking.end_time_s, booking.counts
+
+    def count_used_nodes(self, user: str, start_time_s: float, end_time_s: float) -> Counter[Pool]:
+        """Count the nodes of the requests of `user` that overlap the interval."""
+        used_counts = Counter[Pool]()
+        for _, start_s, end_s, counts in self._iterate_requests(user):
+            if start_s < end_time_s and start_time_s < end_s:
+                used_counts.update(counts)
+        return used_counts
+
+    def _change_counts(self, booking: Booking, sign: int) -> None:
+        super()._change_counts(booking, sign)
+        demand = booking.demand
+        if demand.user in self.charges.reservations and demand.kind in ("urgent", "reservation"):
+            if sign > 0:
+                self._user_bookings[demand.user][booking] = None
+            else:
+                del self._user_bookings[demand.user][booking]
+            self._update_credits(demand.user, booking.counts)
+
+    def set_excess_count(self, user: str, owner: str, count: int) -> None:
+        self.charges.excess_counts[owner] = count
+        self._update_all_credits(user)
+
+    def waive_covers(self) -> None:
+        """Count each running request against any reservation of its user."""
+        for user, requests in self._running_requests.items():
+            self.charges.excess_counts.update({owner: len(self._ledger.nodes) for owner, _, _ in requests})
+            self._update_all_credits(user)
+
+    def _update_all_credits(self, user: str) -> None:
+        bookings = (b for b in self._user_bookings[user] if b.demand.kind == "reservation")
+        self._update_credits(user, {pool for booking in bookings for pool in booking.counts})
+
+    def _update_credits(self, user: str, pools: Iterable[Pool]) -> None:
+        requests, credits = list(self._iterate_requests(user)), self._credits[user]
+        for pool in pools:
+            uses = list(self._lifts.get(user, ()))
+            for owner, start_s, end_s, counts in requests:
+                if count := counts.get(pool):
+                    uses += self.charges.list_uses(user, owner, start_s, end_s, count)
+            reserved = [
+                (b.start_time_s, b.end_time_s, b.counts[pool], b.demand)
+                for b in (self._user_bookings[user] if uses else ())
+                if b.demand.kind == "reservation" and pool in b.counts
+            ]
+            old, new = credits.get(pool, {}), compute_credits(uses, reserved) if reserved else {}
+            credits[pool], difference = new, 0
+            for start_s, end_s in itertools.pairwise(sorted(old.keys() | new.keys())):
+                if difference := difference + old.get(start_s, 0) - new.get(start_s, 0):
+                    self._booked_counts[pool].add_value(start_s, end_s, difference)
+
+    @contextlib.contextmanager
+    def lift_reservations(self, user: str, owner: str = "", end_time_s: float = math.inf) -> Iterator[None]:
+        """Meanwhile, the reserved nodes that the request `owner` can have until `end_time_s` count as free.
+
+        Nothing may be shifted meanwhile, or another demand could get them.
+        """
+        if user not in self.charges.reservations or user in self._lifts:
+            yield
+            return
+        ledger = self._ledger
+        self._lifts[user] = self.charges.list_uses(user, owner, ledger.now_s, end_time_s, len(ledger.nodes))
+        self._update_all_credits(user)
+        yield
+        del self._lifts[user]
+        self._update_all_credits(user)
