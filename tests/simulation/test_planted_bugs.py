@@ -135,6 +135,7 @@ def renew_node_leases_only_from_pilot(monkeypatch):
             original(ledger, role, name, message)
 
     wrap_function(monkeypatch, Ledger, "send", send)
+    monkeypatch.setattr(Ownership, "extend_lease", lambda *_: None)
 
 
 def refuse_when_victims_need_time(monkeypatch):
