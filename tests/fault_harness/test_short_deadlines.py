@@ -8,6 +8,7 @@ import time
 import pytest
 
 from nodelease.protocol.clock import read_clock_s
+from nodelease.verify.history import PilotOutage
 from nodelease.verify.metrics import compute_percentile
 from nodelease.verify.waiting import start_thread
 from nodelease.verify.workload import Workload, compute_pilot_sizes
@@ -49,9 +50,17 @@ def send_requests(workload, is_finished, generator):
         workload.request_urgent(REQUEST_NODE_COUNT, deadline_s=DEADLINE_S, grace_s=None, duration_s=0.05)
 
 
+def list_affected_pilots(cluster, target, kind, processes):
+    """A pilot's process has the directory of its service host, and outlives only a stop of that daemon."""
+    is_affected = target == "pilots" or (target == "service_host" and kind != "stop")
+    directories = {process.data_directory for process in processes if is_affected}
+    pilots = [process for process in cluster.list_processes() if process.role == "pilot"]
+    return frozenset(f"pilot:{pilot.name}" for pilot in pilots if pilot.data_directory in directories)
+
+
 def inject_faults(cluster, workload, faults, generator, is_finished):
     """Return (fault, start_s, end_s) of each fault. Every one of `faults` occurs at least once."""
-    periods, pending_faults = [], []
+    periods, pending_faults, history = [], [], workload.history
     while len(periods) < len(faults) or not is_finished():
         pending_faults = pending_faults or generator.sample(faults, len(faults))
         target, kind = pending_faults.pop(0)
@@ -59,13 +68,20 @@ def inject_faults(cluster, workload, faults, generator, is_finished):
             wait_for_store_members(cluster)
         processes = select_processes(cluster, target, generator)
         names, start_s = [process.name for process in processes], read_clock_s()
-        print(f"{start_s:.2f} {target} {kind} {names} {len(workload.history.urgent_calls)} requests")
+        outage = PilotOutage(list_affected_pilots(cluster, target, kind, processes), start_s)
+        history.pilot_outages.append(outage)
+        if target == "nodes" and kind in ("empty_disk", "swap_disks"):
+            history.disk_losses += [(name, start_s) for name in names]
+        print(
+            f"{start_s:.2f} {target} {kind} {names} {sorted(outage.owners)} {len(history.urgent_calls)} calls"
+        )
         with (
             workload.record_interruption(names if target == "nodes" else []),
             create_fault(cluster, processes, kind),
         ):
             time.sleep(FAULT_S)
-        periods.append(((target, kind), start_s, read_clock_s()))
+        outage.end_at_s = read_clock_s()
+        periods.append(((target, kind), start_s, outage.end_at_s))
         time.sleep(generator.uniform(1.0, 3.0))
     return periods
 

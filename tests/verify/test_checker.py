@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from nodelease.protocol.tasks import Attempt, Task
 from nodelease.verify.checker import check_gate
 from nodelease.verify.evidence import Evidence, Record
-from nodelease.verify.history import History, Interruption, LoanedNode, UrgentCall
+from nodelease.verify.history import History, Interruption, LoanedNode, PilotOutage, UrgentCall
 from nodelease.verify.metrics import (
     count_needless_reclaims,
     measure_regrowth,
@@ -162,6 +162,29 @@ def test_defect_fails_the_gate(tmp_path, inject_defect, expected_kind):
     verdict = check_gate(run.create_evidence(tmp_path), run.history)
     assert {violation.kind for violation in verdict.violations} == {expected_kind}
     assert expected_kind in verdict.format_summary()
+
+
+@pytest.mark.parametrize(
+    ("owner", "period_s", "disk_losses", "is_explained"),
+    [
+        (PILOT, (19, 26), [("n2", 27.5)], True),
+        (PILOT, (19, 26), [], False),
+        (PILOT, (19, 26), [("n1", 27.5)], False),
+        (PILOT, (19, 26), [("n2", 15)], False),
+        (PILOT, (19, 25), [("n2", 27.5)], False),
+        (PILOT, (23, 26), [("n2", 27.5)], False),
+        (PILOT, (19, 36), [("n2", 37.5)], False),
+        ("pilot:b", (19, 26), [("n2", 27.5)], False),
+    ],
+)
+def test_loss_is_explained_only_if_no_witness_survives(tmp_path, owner, period_s, disk_losses, is_explained):
+    run = Run()
+    repeat_task_of_lost_node(run)  # It has completed at 20.
+    run.records[-2:] = [replace(record, time_s=35) for record in run.records[-2:]]
+    run.history.pilot_outages.append(PilotOutage(frozenset([owner]), *period_s))
+    run.history.disk_losses = disk_losses
+    violations = check_gate(run.create_evidence(tmp_path), run.history).violations
+    assert [violation.kind for violation in violations] == ([] if is_explained else ["unexplained_loss"])
 
 
 @pytest.mark.parametrize("is_completed", [True, False])

@@ -14,6 +14,7 @@ from nodelease.verify.worlds import read_world_ranks
 
 ANSWER_TOLERANCE_S = 0.1  # For the client's own thread to be scheduled.
 EXIT_TOLERANCE_S = 2.0  # From a probe's end record until its agent has seen the exit.
+RECONNECT_TOLERANCE_S = 2.0  # From the end of a pilot's outage until it has its nodes' outcomes.
 
 ViolationKind = Literal[
     "overlap",
@@ -162,6 +163,8 @@ def _check_repeats(evidence: Evidence, history: History) -> Iterator[Violation]:
             dead_at_s = completed_at_s or successor.started_at_s
             if _is_interrupted(history, attempt.node, completed_at_s or attempt.started_at_s, dead_at_s):
                 continue
+            if _is_outcome_destroyed(history, attempt, successor):
+                continue
             intact_at_s = intact_times_s[attempt.node, attempt.epoch]
             if intact_at_s > dead_at_s + EXIT_TOLERANCE_S:
                 objection = f"its ownership had {intact_at_s=}"
@@ -201,6 +204,21 @@ def _is_interrupted(history: History, node: str, first_at_s: float, last_at_s: f
         fault.start_at_s - EXIT_TOLERANCE_S <= last_at_s and first_at_s <= fault.end_at_s
         for fault in history.interruptions
         if node in fault.nodes
+    )
+
+
+def _is_outcome_destroyed(history: History, attempt: Execution, successor: Execution) -> bool:
+    """Return whether the pilot was out of reach from a completion until the loss of its node's disk."""
+    completed_at_s = _get_completion_time(attempt)
+    return completed_at_s is not None and any(
+        outage.start_at_s <= completed_at_s + EXIT_TOLERANCE_S
+        and completed_at_s
+        <= lost_at_s
+        <= min(outage.end_at_s + RECONNECT_TOLERANCE_S, successor.started_at_s)
+        for outage in history.pilot_outages
+        if attempt.owner in outage.owners
+        for node, lost_at_s in history.disk_losses
+        if node == attempt.node
     )
 
 

@@ -53,6 +53,15 @@ class Interruption:
 
 
 @dataclass
+class PilotOutage:
+    """A period in which the test itself killed, stopped or cut off the processes of `owners`."""
+
+    owners: frozenset[str]
+    start_at_s: float
+    end_at_s: float = math.inf
+
+
+@dataclass
 class History:
     accepted_task_ids: dict[str, list[int]] = field(default_factory=dict)  # By owner.
     # By owner: every listing of its tasks, oldest first. The last is taken after all tasks have ended.
@@ -63,3 +72,5 @@ class History:
     urgent_calls: list[UrgentCall] = field(default_factory=list)
     loaned_nodes: dict[tuple[str, int], LoanedNode] = field(default_factory=dict)  # By node and epoch.
     interruptions: list[Interruption] = field(default_factory=list)
+    pilot_outages: list[PilotOutage] = field(default_factory=list)
+    disk_losses: list[tuple[str, float]] = field(default_factory=list)  # The node, and when its agent ended.
