@@ -46,7 +46,7 @@ Of the 24, 17 are limits, 3 were fixed, and 4 remain known issues.
 | --- | --- |
 | Tasks die if all schedulers and their pilot are down together | A third party that both sides consult. It has been [fixed](head-outages.md) that way |
 | A request is `granted` while ranks are `starting` | All or none by a deadline is impossible, since the last message can be lost. But the answer could wait for each rank that is not lost. Meanwhile it lists each rank, and such a run fails, as `cluster/test_urgent_answer.py` shows |
-| A restarted store member waits for a lost one | It cannot tell that its disk is not an old one, and only the lost member may have the latest writes. But a survivor that has run throughout may be able to vouch for them |
+| A restarted store member waits for a lost one | It cannot tell that its disk is not an old one, and only the lost member may have the latest writes. It has since been [shown to be a limit](store-start-gate.md#two-members-after-a-power-cut) |
 | Slurm rounds a script's walltime to minutes | The wrapper could end the script itself |
 
 ## The other entries

@@ -34,6 +34,29 @@ leader that wakes would crash a member that had started with an old disk, and st
 Each member therefore records its last restore on the shared file system. Restoring one member and letting the
 others join was rejected: the store would acknowledge writes on one disk in the meantime.
 
+## Two members after a power cut
+
+They cannot safely resume by themselves. Take two histories in which members a and c return, and b does not:
+
+1. The power fails, and b's machine is destroyed.
+2. c stops at the same instant, a and b acknowledge further writes, then the power fails. a returns with a copy of its disk from
+   the first instant, and b is only late.
+
+Each has one faulty disk, which the guarantees allow, and a and c have the same bytes in both. Any rule that starts them in the
+first history loses acknowledged writes in the second. `test_two_members_cannot_tell_a_power_cut_from_an_old_disk` builds it.
+etcd cannot help: its vote compares only the last term and index of two logs (`raftLog.isUpToDate`), and it notices a shortened
+log only if a leader that remembers more is still running (`commitTo`).
+
+| Further evidence | Why it does not suffice |
+| --- | --- |
+| A survivor that has run throughout | A power cut leaves none. And if it was a follower, it may lack what the other two have committed |
+| A counter of starts on the shared file system | A copy from after the latest start has the same count |
+| The log's position, stored there periodically | It bounds the loss by the period, and does not prevent it |
+| That position, stored before each acknowledgement | It is safe, but a hung file system would then stop every handoff |
+| The daemons' latest revisions | The last write's witness is a pilot or a scheduler, which the power cut has ended too |
+
+So the one statement that is missing, "this disk is current", remains the operator's: `store recover`.
+
 ## Mistakes
 
 The first version removed whichever member the configuration did not list. A replaced machine that returned with

@@ -256,18 +256,26 @@ async def test_recover_starts_a_member_when_another_is_lost(store):
     assert not (store.directory / "a/gate-override").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="STORE-3: the gate waits for the lost member")
-async def test_majority_of_intact_members_resumes_by_itself(store):
-    store.kill_members("c")
-    await write_keys(store, 0, 10)
-    store.kill_members("a")
-    store.start_members("a")
+async def test_two_members_cannot_tell_a_power_cut_from_an_old_disk(store):
+    """The disks of a and c are those of a power cut, but a's is an old copy, and b has acknowledged more."""
+    await write_keys(store, 0, 100)
+    await assert_key_count(store, 100)
+    store.kill_members("a", "b", "c")
+    disks = {name: read_disk_state(store.directory / name) for name in "ac"}
+    store.save_disk("a")
+    for name in "ab":
+        store.start_without_gate(name)
+    await store.wait_for_members("a", "b")
+    await write_keys(store, 100, 200)
+    store.kill_members("a", "b")
+    store.revert_disk("a")
+    assert {name: read_disk_state(store.directory / name) for name in "ac"} == disks
 
-    async def has_decided():
-        return store.is_etcd("a") or "nodelease store recover" in store.read_log("a")
-
-    await wait_until(has_decided)
-    assert store.is_etcd("a")
+    store.start_members("a", "c")
+    for name in "ac":
+        await store.wait_for_log(name, "b did not respond")
+    store.start_members("b")
+    await assert_key_count(store, 200)
 
 
 def test_second_process_on_a_data_directory_is_rejected(single_store):
