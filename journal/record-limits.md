@@ -63,3 +63,11 @@ Found by reading each endpoint for work that the admission queue does not charge
 Sealed segments now go to the store if the directory is unset or fails, and move to the directory when it works. That
 also replaces the backlog of unsealed events, after which events were lost. The store's share is a quarter of its quota.
 Without a bound, events would in the end refuse all submissions, and no command purges them.
+
+## Results without an archive
+
+One array of 2,800 tasks with 4 KB of output each took a store of 16 MB above 60%, where everybody's submissions are refused,
+because launches stopped only at 90%. Archiving to `output_directory` by default was rejected: that directory need not survive the
+loss of a machine, and a broken archive would still fill the store. Instead the share that limits a pilot's submissions also limits
+its launches, from 40% on. It counts only results, since a pilot that waited for the size of its queued tasks could never shrink.
+The margin to 50% covers the results in the log, which are counted at the next snapshot.

@@ -7,9 +7,10 @@ import re
 import pytest
 
 from nodelease import Client, RefusedError
-from nodelease.protocol.quota import require_pilot_share
+from nodelease.protocol.quota import may_start_tasks, require_pilot_share
 from nodelease.verify.waiting import wait_until
 
+TASK_COUNT = 4200
 JOB_OPTIONS = {"nodes": 1, "walltime_s": 60, "working_directory": "/"}
 
 
@@ -99,16 +100,32 @@ def test_pilots_divide_their_users_share_only_in_the_reserve():
     assert "pilot_count=3" in get_refusal(require_pilot_share, 0.51, 0.004, 3)
 
 
-@pytest.mark.xfail(strict=True, raises=RefusedError, reason="no share limits the results of accepted tasks")
+def test_only_a_large_share_of_stored_results_stops_tasks_early():
+    assert may_start_tasks(0.39, 0.39, 100) and may_start_tasks(0.89, 0.004, 2)
+    assert not may_start_tasks(0.41, 0.004, 3) and not may_start_tasks(0.91, 0.0, 1)
+
+
+@pytest.mark.slow
 def test_results_without_an_archive_do_not_block_another_user(start_cluster):
+    """The results need 17 MB. Their pilot waits for purges, and the other user's work goes on."""
     with open_clients(start_cluster(2, 4), has_archive=False) as (admin, create_client):
         admin.start_pilot("p", 1)
-        admin.submit_tasks("p", [["head", "-c", "4000", "/dev/urandom"]] * 2800, working_directory="/")
+        command = ["sh", "-c", "sleep 0.01; head -c 4000 /dev/urandom"]
+        admin.submit_tasks("p", [command] * TASK_COUNT, working_directory="/")
+
+        def is_waiting_for_space():
+            tasks = admin.list_tasks("p", state="queued")
+            return tasks and "purge finished tasks" in admin.get_task("p", tasks[-1].id).explanation
+
+        wait_until(is_waiting_for_space, 120, "the tasks to wait for space")
         with create_client("nobody") as second:
+            wait_for_acceptance(second.start_pilot, "small", 1)
+            wait_for_acceptance(second.submit_tasks, "small", [["true"]], working_directory="/")
+            assert second.wait_for_tasks("small", timeout_s=60).counts["succeeded"] == 1
+            wait_for_acceptance(second.submit_job, ["true"], **JOB_OPTIONS)
 
-            def submit_job_and_check_end():
-                is_finished = admin.get_task("p", 2800).state == "succeeded"
-                second.cancel_job(second.submit_job(["true"], **JOB_OPTIONS).id)
-                return is_finished
+        def purge_and_check_end():
+            admin.purge_tasks("p", None)
+            return not admin.list_tasks("p", state="queued")
 
-            wait_until(submit_job_and_check_end, 180, "11 MB of results")
+        wait_until(purge_and_check_end, 180, "the start of the remaining tasks")

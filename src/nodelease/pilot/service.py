@@ -32,7 +32,7 @@ from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, Re
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import get_generation_base
-from nodelease.protocol.quota import LAUNCH_USAGE_INTERVAL_S, MAX_LAUNCH_USAGE_FRACTION
+from nodelease.protocol.quota import LAUNCH_USAGE_INTERVAL_S, may_start_tasks
 from nodelease.store.client import StoreClient
 from nodelease.store.writer import GENERATION_KEY, FencedError
 from nodelease.transport.leader_link import LeaderLink
@@ -81,7 +81,6 @@ class PilotService(PilotDriver):
             async with self._task_group:
                 self._start_task(self._leader.run(self._config.scheduler, self._context))
                 self._start_task(self._recover_and_serve_queue())
-                self._start_task(self._monitor_store_usage())
                 self._start_task(self._monitor_store_access())
                 while not self.core.negotiator.is_fenced:
                     idle_s = 0.0 if self._call_count else read_clock_s() - self._called_at_s
@@ -197,7 +196,7 @@ class PilotService(PilotDriver):
     def _get_node_health(self) -> NodeHealth | None:
         return self.core.dispatcher.health if self.core.dispatcher else None
 
-    async def _monitor_store_usage(self) -> None:
+    async def _monitor_store_usage(self, log: QueueLog) -> None:
         """Leave the rest of the store to the running tasks' results, to purges and to the ledger."""
         while True:
             await self.wait_until(lambda: bool(self.core.dispatcher and self.core.dispatcher.is_active))
@@ -205,7 +204,9 @@ class PilotService(PilotDriver):
             if dispatcher.queue.counts["queued"] or dispatcher.queue.counts["running"]:
                 with contextlib.suppress(UnavailableError):
                     usage_fraction = await self._store_client.get_usage_fraction(LAUNCH_USAGE_INTERVAL_S)
-                    dispatcher.window.is_store_full = usage_fraction > MAX_LAUNCH_USAGE_FRACTION
+                    share = log.unarchived_result_byte_count / (self._config.store_quota_mb * 2**20)
+                    pilot_count = self.renewal.user_pilot_count if self.renewal else 1
+                    dispatcher.window.is_store_full = not may_start_tasks(usage_fraction, share, pilot_count)
             await asyncio.sleep(LAUNCH_USAGE_INTERVAL_S)
 
     async def _monitor_store_access(self) -> None:
@@ -250,6 +251,7 @@ class PilotService(PilotDriver):
         publisher = Publisher(log, storage, queue, allocation.queue_id, process, self._get_node_health)
         self.publisher = publisher
         await publisher.recover()
+        self._start_task(self._monitor_store_usage(log))
         self._start_task(publisher.run_publications(self.wait_for_commit))
         _logger.info("serving the queue", extra={"incarnation": self._incarnation, "tasks": queue.counts})
         await self._serve_queue(queue, log, storage, publisher.write_batch)

@@ -8,8 +8,19 @@ MAX_STORE_USAGE_FRACTION = 0.6
 MAX_LARGE_SHARE_USAGE_FRACTION = 0.5
 MAX_SMALL_SHARE = 0.01
 MAX_LAUNCH_USAGE_FRACTION = 0.9  # Above it no task starts, because each one adds its result to the store.
+# Above it, no task of a pilot with a large share of stored results starts. It leaves room for the results
+# that are not counted yet, so that they block nobody's submission.
+MAX_LARGE_RESULT_USAGE_FRACTION = 0.4
 LAUNCH_USAGE_INTERVAL_S = 0.5
 MAX_STORE_USAGE_AGE_S = 0.1  # Short, so that a flood cannot fill the rest between two readings.
+
+
+def may_start_tasks(store_usage_fraction: float, result_share: float, pilot_count: int) -> bool:
+    """`result_share` is the size of the pilot's results that no archive has taken, divided by the quota."""
+    is_large = result_share * pilot_count > MAX_SMALL_SHARE
+    return store_usage_fraction <= (
+        MAX_LARGE_RESULT_USAGE_FRACTION if is_large else MAX_LAUNCH_USAGE_FRACTION
+    )
 
 
 def require_store_space(store_usage_fraction: float) -> None:

@@ -3,7 +3,7 @@
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.queue import states
 from nodelease.pilot.queue.entries import Entry, is_failure
-from nodelease.protocol.quota import MAX_LAUNCH_USAGE_FRACTION
+from nodelease.protocol.quota import MAX_LARGE_RESULT_USAGE_FRACTION, MAX_LAUNCH_USAGE_FRACTION
 
 _UNPUBLISHED_REASON = "waiting for the result directory of a dependency: "
 
@@ -46,7 +46,8 @@ def explain_wait(dispatcher: Dispatcher, entry: Entry, task_id: int) -> str:
         return "the pilot is not running; start a pilot of this name to resume its tasks"
     if dispatcher.window.is_store_full:
         return (
-            f"the store is above {MAX_LAUNCH_USAGE_FRACTION:.0%} of store_quota_mb; purge finished tasks, "
+            f"the store is above {MAX_LAUNCH_USAGE_FRACTION:.0%} of store_quota_mb, or above "
+            f"{MAX_LARGE_RESULT_USAGE_FRACTION:.0%} with many results of this pilot; purge finished tasks, "
             "or ask an administrator to raise the quota or to set archive_directory"
         )
     if not dispatcher.has_capacity_for(entry.shape):

@@ -87,6 +87,7 @@ class QueueLog:
         self._next_sequence = 0
         self._byte_count = self._key_count = 0  # Of the log since the latest capture.
         self._snapshot_byte_count = 0
+        self.unarchived_result_byte_count = 0  # Of the stored snapshot's pages.
         self._uncommitted_writer: SnapshotWriter | None = None
         self._capture: _Capture | None = None
 
@@ -156,13 +157,21 @@ class QueueLog:
         key = self._format_key(capture.last_sequence)
         value = _HEADER.pack(LOG_FORMAT_VERSION, True, True, _SNAPSHOT) + ENCODER.encode(address)
         await self._storage.commit({key: value}, [(self._prefix, key), *obsolete_keys])
-        self._segments.adopt_locations(locations, address)
+        self._adopt_snapshot(_StoredSnapshot(snapshot, locations), address)
         self._snapshot_byte_count = len(encoded)
         await capture.writer.release_memory(snapshot)
         if capture.writer.is_cleanup:
             await self._segments.delete_unused()
         self._capture = None
         return capture.writer.position
+
+    def _adopt_snapshot(self, stored: _StoredSnapshot, address: PageAddress) -> None:
+        self._segments.adopt_locations(stored.locations, address)
+        numbers = {number for number, term in stored.locations.items() if term is None}
+        buckets = stored.snapshot.buckets.values() if numbers else ()
+        self.unarchived_result_byte_count = sum(
+            page.length for pages in buckets for page in pages if page.segment in numbers
+        )
 
     async def _write_parts(self, records: list[Record]) -> None:
         encoded = ENCODER.encode(records)
@@ -188,7 +197,7 @@ class QueueLog:
     async def _read_snapshot(self, address: PageAddress) -> TaskQueue:
         encoded = decompress_page(await self._segments.read_snapshot(address))
         stored = msgspec.msgpack.decode(encoded, type=_StoredSnapshot)
-        self._segments.adopt_locations(stored.locations, address)
+        self._adopt_snapshot(stored, address)
         self._snapshot_byte_count = len(encoded)
         return await restore_queue(stored.snapshot, self._segments)
 
