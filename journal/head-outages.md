@@ -38,3 +38,21 @@ lease down only from then. Without a fault, nothing touches the file system but 
 
 The same rule keeps a long notice alive while the pilot is down. If the file server restarts together with the head machines,
 the tasks still end after `node_lease_s`.
+
+## A lost service host
+
+Its pilots' calls stalled for 10 to 14 s, because only `pilot_lease_s` replaced a process, and a long poll noticed nothing at all.
+Replacing a process is always safe, since the store fences it. The lease is long only so that a busy or paused one is not restarted in vain.
+
+| Option | Why not |
+| --- | --- |
+| A lease of 1.5 s | A long snapshot, a stall of the store or a busy leader would restart every pilot |
+| The end of the host's connection | A lost machine closes nothing |
+| TCP's acknowledgements, as for agents | They miss a frozen host, and do not show whether the leader is the one that is cut off |
+| **Ask all hosts when a pilot is silent** | |
+
+After 1.25 s without a renewal, the leader sends each host its list twice, 0.2 s apart. If another host answers both times, and
+neither the pilot's host nor any of its pilots does, the process is replaced. Clients test a pilot's connection with keepalives.
+With all packets of the host dropped, a submission and a long poll returned after 2.2 s in two runs on four cores, of which 0.5 s
+are the new process's imports. Beside four simulator processes on those cores they took 3.0 s, and once 8.2 s on two of them.
+A host that still answers the leader, but is cut off from the nodes or the store, is left as before, after 17 and 24 s.

@@ -109,3 +109,51 @@ def test_release_applies_although_renewals_are_rarer_than_the_node_timeout():
         pilot.nodes["n00"].last_report_time_s = ledger.now_s
         release = Release({"n00": cluster.agents["n00"].epoch}, "unreachable")
         assert replace_isolated_process(ledger, pilot, release) != is_applied
+
+
+def start_pilot_beside_second_host(silent_hosts):
+    """The pilot's process on "host" then renews no more. The caller may change `silent_hosts`."""
+    cluster = Cluster(1)
+    cluster.start_pilot("a", 1)
+    timeouts = replace(cluster.config.timeouts, pilot_lease_s=PILOT_LEASE_S)
+    cluster.config = replace(cluster.config, timeouts=timeouts)
+    cluster.elect_leader()
+
+    def answer(name, _):
+        if name not in silent_hosts:
+            cluster.scheduler.handle_service_message(name, ServiceReport([], []), cluster.now_s)
+
+    cluster._deliver_to_service = answer
+    cluster.scheduler.handle_service_message("other", ServiceHello("boot"), cluster.now_s)
+    cluster.send_as_pilot("a", Renew(0.0, 1))
+    return cluster
+
+
+def measure_replacement(cluster):
+    """Return the time until the next end of a process, and its cause."""
+    started_time_s = cluster.now_s
+    cluster.advance_time(PILOT_LEASE_S + 1)
+    event = next(event for event in cluster.scheduler.ledger.events if event.kind == "process_ended")
+    return round(event.time_s - started_time_s, 2), event.detail
+
+
+@pytest.mark.parametrize("is_disconnected", [False, True])
+def test_pilot_of_a_lost_host_moves_before_its_lease_ends(is_disconnected):
+    cluster = start_pilot_beside_second_host({"host"})
+    if is_disconnected:
+        cluster.scheduler.handle_service_disconnect("host", cluster.now_s)
+    assert measure_replacement(cluster) == (1.65, "service host host does not answer")
+    started = [event for event in cluster.scheduler.ledger.events if event.kind == "process_started"]
+    assert started[1].detail == "on other"
+
+
+@pytest.mark.parametrize("silent_hosts", [set(), {"host", "other"}], ids=["paused_pilot", "cut_off_leader"])
+def test_silent_pilot_keeps_its_lease_unless_only_its_host_is_silent(silent_hosts):
+    assert measure_replacement(start_pilot_beside_second_host(silent_hosts))[0] == PILOT_LEASE_S
+
+
+def test_host_that_misses_one_probe_keeps_its_pilot():
+    cluster = start_pilot_beside_second_host(silent_hosts := {"host"})
+    cluster.advance_time(1.3)
+    silent_hosts.clear()
+    assert "no renewal" in measure_replacement(cluster)[1]

@@ -36,6 +36,7 @@ FAILOVER_TIME_S = 1.25  # From the send that timed out. An earlier retry would w
 NO_SERVER_TIMEOUT_S = 3.0  # Replaces `timeout_s` while no connection has ever been accepted.
 PILOT_OPEN_WAIT_S = 1.0  # The leader waits this long for a pilot's process to start.
 PILOT_LOOKUP_TIMEOUT_S = 2.0  # After it, the pilot's last known endpoint is tried again.
+LOST_HOST_SILENCE_S = 1.0  # Then a long poll at a pilot or a relay tests whether that machine is up.
 MIN_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 0.2
 MAX_REDIRECT_COUNT = 4
@@ -270,7 +271,10 @@ class Session:
             target += f"{'&' if '?' in target else '?'}{urlencode({'relay_to': self._relayed_leader})}"
         if is_relay or call.is_for_pilot:
             deadline_s = min(call.deadline_s, now_s + due_s)
-            return await self.transport.send_request(address, call.method, target, call.body, deadline_s)
+            path_timeouts = PathTimeouts(timeout_s, LOST_HOST_SILENCE_S)
+            return await self.transport.send_request(
+                address, call.method, target, call.body, deadline_s, path_timeouts
+            )
         deadline_s, watch_delay_s = call.deadline_s, 0.0
         if not call.watches_leader:  # TCP does not show the client a path that loses only large responses.
             deadline_s, watch_delay_s = min(deadline_s, now_s + due_s + self.timeout_s / 2), due_s

@@ -14,6 +14,9 @@ from nodelease.scheduler.records import Incarnation
 
 STARTUP_LEASE_COUNT = 6  # A running process has this many lease durations for its first renewal.
 MIN_RESTART_INTERVAL_S = 1.0
+HOST_SILENCE_FRACTION = 1 / 8  # Of `pilot_lease_s`. After this silence of a pilot, all hosts are probed.
+HOST_PROBE_FRACTION = 0.16  # Of that silence: the timeout of one probe.
+HOST_PROBE_COUNT = 2  # In the first, the other hosts' answers may only just have been in time.
 HOST_AVOIDANCE_S = 600.0  # A pilot prefers other hosts for this long after it could not work on one.
 DELETION_TOPIC = "deletions"  # Changes when the data of a deleted pilot may have lost its last writer.
 
@@ -122,6 +125,46 @@ def replace_isolated_process(ledger: Ledger, pilot: Pilot, release: Release) -> 
 
 def set_lease_timer(ledger: Ledger, pilot: Pilot) -> None:
     _schedule_lease_check(ledger, pilot, ledger.now_s + ledger.timeouts.pilot_lease_s)
+    _set_host_timer(ledger, pilot)
+
+
+def _get_host_silence_s(ledger: Ledger) -> float:
+    timeouts = ledger.timeouts
+    return max(HOST_SILENCE_FRACTION * timeouts.pilot_lease_s, 1.25 * timeouts.pilot_renewal_interval_s)
+
+
+def _set_host_timer(ledger: Ledger, pilot: Pilot) -> None:
+    time_s = ledger.now_s + _get_host_silence_s(ledger)
+    ledger.timers.set(f"host/{pilot.name}", time_s, lambda: _probe_hosts(ledger, pilot, HOST_PROBE_COUNT))
+
+
+def _probe_hosts(ledger: Ledger, pilot: Pilot, remaining_count: int) -> None:
+    """End a silent process early if its whole host is silent too, while another host answers.
+
+    That answer shows that the leader is neither cut off nor behind with its messages.
+    """
+    if (incarnation := pilot.record.incarnation) is None:
+        return
+    name, probed_time_s = incarnation.service_host, ledger.now_s
+    if not remaining_count:
+        end_incarnation(ledger, pilot, f"service host {name} does not answer", is_dead=False)
+        return
+
+    def check_answers() -> None:
+        names = {h.name for h in ledger.service_hosts.values() if h.last_report_time_s >= probed_time_s}
+        has_renewal = any(
+            other.renewed_time_s >= probed_time_s
+            for other in ledger.pilots.values()
+            if other.record.incarnation and other.record.incarnation.service_host == name
+        )
+        if not names or name in names or has_renewal:
+            _set_host_timer(ledger, pilot)
+        else:
+            _probe_hosts(ledger, pilot, remaining_count - 1)
+
+    ledger.outbox.service_hosts |= dict.fromkeys(ledger.service_hosts)  # Each answers with a report.
+    time_s = probed_time_s + HOST_PROBE_FRACTION * _get_host_silence_s(ledger)
+    ledger.timers.set(f"host/{pilot.name}", time_s, check_answers)
 
 
 def _schedule_lease_check(ledger: Ledger, pilot: Pilot, time_s: float) -> None:
