@@ -1,7 +1,10 @@
 import asyncio
+import functools
 import os
 import subprocess
 import sys
+import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -17,6 +20,7 @@ from nodelease import (
 )
 from nodelease.api.endpoints import create_response, read_body
 from nodelease.certificates import create_certificates
+from nodelease.client.leader_watch import WATCH_DELAYS_S
 from nodelease.client.transport import get_address
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.inheritance import unpack_variables
@@ -30,6 +34,7 @@ from nodelease.protocol.resources import (
     UrgentSpec,
 )
 from nodelease.protocol.tasks import Receipt, Submission, Task, TaskPage, TaskSpec, TaskSummary
+from nodelease.verify.waiting import wait_until
 
 CLUSTER_CLOCK_OFFSET_S = 5000.0
 
@@ -311,12 +316,13 @@ def test_call_that_a_busy_leader_still_serves_is_not_repeated(
             return create_response(create_answer(await read_body(request, UrgentSpec), "granted"))
         return create_response(ClockReading(0.0) if request.path == "/v1/clock" else [])
 
-    leader = mock_api.start_server(web.route("*", "/{path:.*}", answer_late))
-
     async def find_leader(_):
         await asyncio.sleep(0.2)
         return create_response(LeaderAddress(get_address(leader)))
 
+    leader = mock_api.start_server(
+        web.get("/v1/leader", find_leader), web.route("*", "/{path:.*}", answer_late)
+    )
     follower = mock_api.start_server(web.get("/v1/leader", find_leader), create_redirect(lambda: leader))
     client = create_client(leader, *[follower][:has_follower], timeout_s=120)
     if is_urgent:
@@ -324,6 +330,68 @@ def test_call_that_a_busy_leader_still_serves_is_not_repeated(
     else:
         assert client.list_nodes() == []
     assert paths == (["/v1/clock", "/v1/urgent"] if is_urgent else ["/v1/nodes"])
+
+
+@pytest.mark.parametrize("is_urgent", [False, True])
+def test_client_behind_a_load_balancer_leaves_a_frozen_leader(mock_api, create_client, is_urgent):
+    """The first connection goes to the frozen leader, and the others go to its successor."""
+    transports = []
+
+    async def balance(request):
+        transports.append(request.transport)
+        if request.transport is transports[0]:
+            await asyncio.Event().wait()
+        if request.path == "/v1/urgent":
+            return create_response(create_answer(await read_body(request, UrgentSpec), "granted"))
+        values = {"/v1/leader": LeaderAddress("successor:7421"), "/v1/clock": ClockReading(0.0)}
+        return create_response(values.get(request.path, []))
+
+    client = create_client(mock_api.start_server(web.route("*", "/{path:.*}", balance)), timeout_s=36000)
+    if is_urgent:
+        assert client.request_urgent(["true"], nodes=1, deadline_s=30, walltime_s=1).status == "granted"
+    else:
+        assert client.list_nodes() == []
+
+
+def test_slow_burst_shares_one_clock_reading_and_one_poll_of_each_follower(
+    mock_api, create_client, monkeypatch
+):
+    monkeypatch.setattr("nodelease.client.cluster_clock.MAX_READING_AGE_S", 3600)
+    monkeypatch.setattr("nodelease.client.leader_watch.LONG_POLL_S", 3600)
+    paths = []
+
+    async def serve(request):
+        paths.append(request.path)
+        if request.path == "/v1/clock":
+            return create_response(ClockReading(0.0))
+        while request.path == "/v1/leader" or not is_released:
+            await asyncio.sleep(0.01)
+        return create_response(create_answer(await read_body(request, UrgentSpec), "granted"))
+
+    is_released = False
+    client = create_client(*(mock_api.start_server(web.route("*", "/{path:.*}", serve)) for _ in range(3)))
+    with ThreadPoolExecutor(20) as executor:
+        request = functools.partial(client.request_urgent, ["true"], nodes=1, deadline_s=120, walltime_s=1)
+        answers = [executor.submit(request)]
+        wait_until(lambda: paths.count("/v1/leader") == 2, 60, "the polls of the first request")
+        answers += [executor.submit(request) for _ in range(19)]
+        wait_until(lambda: paths.count("/v1/urgent") == 20, 60, "all requests")
+        time.sleep(2 * max(WATCH_DELAYS_S))
+        is_released = True
+    assert {answer.result().status for answer in answers} == {"granted"}
+    assert Counter(paths) == {"/v1/clock": 1, "/v1/urgent": 20, "/v1/leader": 2}
+
+
+def test_unavailable_follows_the_last_start_of_a_request_with_an_advance_notice(mock_api, create_client):
+    """Its nodes may start the command until a twentieth of the last 0.2 s before the deadline."""
+
+    async def freeze(_):
+        await asyncio.Event().wait()
+
+    client = create_client(mock_api.start_server(web.route("*", "/{path:.*}", freeze)))
+    sent_at_s = read_clock_s()
+    answer = client.request_urgent(["true"], nodes=1, deadline_s=2, start_after_s=1.8, walltime_s=1)
+    assert (answer.status, read_clock_s() - sent_at_s >= 1.99) == ("unavailable", True)
 
 
 def test_ordinary_call_leaves_a_silent_leader_once_a_follower_knows_another(mock_api, create_client):

@@ -125,6 +125,9 @@ class AsyncTransport:
     def start_task(self, coroutine: Coroutine[None, None, ResultT]) -> Task[ResultT]:
         return asyncio.create_task(coroutine)
 
+    def get_scope(self) -> asyncio.AbstractEventLoop:
+        return asyncio.get_running_loop()
+
     async def wait_for_first(self, tasks: Sequence[Any], timeout_s: float | None = None) -> None:
         await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
 

@@ -75,6 +75,9 @@ class BlockingTransport:
     def start_task(self, coroutine: Coroutine[None, None, ResultT]) -> Task[ResultT]:
         return ThreadTask(coroutine)
 
+    def get_scope(self) -> int:
+        return os.getpid()  # A forked child does not have its parent's threads.
+
     async def wait_for_first(self, tasks: Sequence[Any], timeout_s: float | None = None) -> None:
         wait_for_first_task(tasks, timeout_s)
 

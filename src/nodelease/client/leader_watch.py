@@ -1,15 +1,13 @@
 """Ends the wait for a silent replica as soon as another replica knows a different leader.
 
 A machine that fails resets no connection, and a repeated call only adds to the load of a busy leader. So a
-slow call holds a long poll at the next replica, which is the first to claim the lead. Its connection to the
-new leader is then usually open before that leader starts.
+slow call waits for a long poll at the next replica, which is the first to claim the lead. All slow calls of a
+client share that poll. A client with one endpoint polls there: a load balancer picks another replica in time.
 """
 
 import contextlib
 import http.client
-import os
-from collections import defaultdict, deque
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from urllib.parse import urlencode
 
 import msgspec
@@ -31,9 +29,7 @@ Poll = Task[str | None]  # Its result is the address of the new leader.
 class LeaderWatch:
     def __init__(self, transport: Transport, replicas: Sequence[str]) -> None:
         self._transport, self._replicas = transport, replicas
-        # The long polls that have outlived their calls, for the next slow calls: by the watched address, the
-        # replica, and the pid, because a forked child does not have its parent's threads.
-        self._spare_polls: dict[tuple[str, str, int], deque[Poll]] = defaultdict(deque)
+        self._polls: dict[tuple[Hashable, str, str], Poll] = {}  # By scope, watched address and replica.
 
     async def send_request(
         self,
@@ -54,7 +50,8 @@ class LeaderWatch:
         request = transport.send_request(address, method, target, body, deadline_s, path_timeouts)
         index = self._replicas.index(address) if address in self._replicas else -1
         if not (others := [*self._replicas[index + 1 :], *self._replicas[: max(index, 0)]]):
-            return await request
+            # A load balancer hides which replica has the call, so any other name of the leader ends it.
+            others, watch_delay_s = [address], path_timeouts.keepalive_idle_s
         exchange, polls = transport.start_task(request), dict[str, Poll]()
         start_s, delays_s = read_clock_s() + watch_delay_s, dict(zip(others, WATCH_DELAYS_S, strict=False))
         try:
@@ -62,29 +59,34 @@ class LeaderWatch:
                 elapsed_s = read_clock_s() - start_s
                 for replica in (replica for replica, delay_s in delays_s.items() if delay_s <= elapsed_s):
                     poll = polls.get(replica)
-                    if poll and poll.done() and (successor := poll.result()):
+                    if poll and not poll.done():
+                        continue
+                    if poll and not poll.cancelled() and (successor := poll.result()):
                         if watch_delay_s:
                             raise TimeoutError(f"{successor} has replaced {address}")
                         location = f"https://{successor}{target}"
                         return Response(http.HTTPStatus.TEMPORARY_REDIRECT, location, b"")
-                    if poll is None or poll.done():
-                        polls[replica] = self._take_poll(address, replica)
+                    polls[replica] = self._join_poll(address, replica)
                 waits_s = (delay_s - elapsed_s for delay_s in delays_s.values() if delay_s > elapsed_s)
                 await transport.wait_for_first([exchange, *polls.values()], min(waits_s, default=None))
             return exchange.result()
         finally:
             exchange.cancel()
-            for replica, poll in polls.items():
-                self._spare_polls[address, replica, os.getpid()].append(poll)
 
     def close(self) -> None:
-        for spare_polls in list(self._spare_polls.values()):
-            while poll := _pop_running_poll(spare_polls):
+        for (scope, _, _), poll in self._polls.items():
+            if scope == self._transport.get_scope():
                 poll.cancel()
 
-    def _take_poll(self, address: str, replica: str) -> Poll:
-        poll = _pop_running_poll(self._spare_polls[address, replica, os.getpid()])
-        return poll or self._transport.start_task(self._poll_successor(address, replica))
+    def _join_poll(self, address: str, replica: str) -> Poll:
+        """Threads that race each start their own."""
+        key = (self._transport.get_scope(), address, replica)
+        if (poll := self._polls.get(key)) is None or poll.done():
+            poll = self._transport.start_task(self._poll_successor(address, replica))
+            self._polls = {other: each for other, each in self._polls.items() if not each.done()} | {
+                key: poll
+            }
+        return poll
 
     async def _poll_successor(self, address: str, replica: str) -> str | None:
         target = f"/v1/leader?{urlencode({'other_than': address, 'wait': LONG_POLL_S})}"
@@ -95,11 +97,3 @@ class LeaderWatch:
             return None if leader_address == address else leader_address
         await self._transport.sleep(RETRY_DELAY_S)  # A replica of release 0.3.1 lacks the endpoint.
         return None
-
-
-def _pop_running_poll(polls: deque[Poll]) -> Poll | None:
-    with contextlib.suppress(IndexError):
-        while (poll := polls.popleft()).done():
-            pass
-        return poll
-    return None

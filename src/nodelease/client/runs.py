@@ -1,5 +1,6 @@
 """The SDK's methods for urgent requests and batch jobs."""
 
+import functools
 import os
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -8,17 +9,17 @@ from urllib.parse import quote
 
 import msgspec
 
+from nodelease.client.cluster_clock import ClockReader
 from nodelease.client.inheritance import Export
 from nodelease.client.session import RESPONSE_TIMEOUT_S, Session
 from nodelease.client.specs import DurationLike, PathLike, create_command, create_spec
 from nodelease.client.waiting import MIN_POLL_INTERVAL_S, wait_until
-from nodelease.protocol.clock import PeerClock, read_clock_s
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.message import SignalTarget
 from nodelease.protocol.resources import (
     OPEN_RANK_STATES,
-    ClockReading,
     Extension,
     Job,
     JobSpec,
@@ -39,8 +40,8 @@ CLOCK_RESPONSE_TIMEOUT_S = 0.4  # Short, because a frozen replica uses the reque
 RESPONSE_TIMEOUT_FRACTION = 0.08
 RESPONSE_DELAY_FACTOR = 3  # From the delay of one poll's response to the timeout of the next.
 MAX_RESPONSE_TIMEOUT_S = 3.0
-# `unavailable` is returned this long before the deadline, or a twentieth of it, so that a busy client is on
-# time. The scheduler decides at least twice as early.
+# `unavailable` is returned this long before the deadline, so that a busy client is on time, but by at most a
+# twentieth of the time in which the command may start. The nodes stop starting it at least as early.
 MAX_ANSWER_MARGIN_S = 0.25
 
 RunT = TypeVar("RunT", bound=Run)
@@ -66,6 +67,10 @@ class RunOptions(TypedDict, total=False):
 
 class RunMethods:
     _session: Session
+
+    @functools.cached_property
+    def _clock_reader(self) -> ClockReader:
+        return ClockReader(self._session)
 
     async def request_urgent(
         self,
@@ -260,19 +265,11 @@ class RunMethods:
         self, spec: UrgentSpec, check_program: bool, on_progress: Callable[[UrgentRequest], object] | None
     ) -> UrgentRequest:
         sent_at_s = read_clock_s()
-        deadline_s = sent_at_s + spec.deadline_s - min(MAX_ANSWER_MARGIN_S, spec.deadline_s / 20)
+        window_s = max(0.0, spec.deadline_s - spec.start_after_s)
+        deadline_s = sent_at_s + spec.deadline_s - min(MAX_ANSWER_MARGIN_S, window_s / 20)
         timeout_s = min(RESPONSE_TIMEOUT_FRACTION * spec.deadline_s, MAX_RESPONSE_TIMEOUT_S)
-        reading = await self._session.request(
-            "GET",
-            "/v1/clock",
-            ClockReading,
-            deadline_s=deadline_s,
-            response_timeout_s=max(CLOCK_RESPONSE_TIMEOUT_S, timeout_s),
-            watches_leader=True,
-        )
-        cluster_clock = PeerClock()
-        cluster_clock.record_reading(reading.cluster_time_s, read_clock_s())
-        spec = msgspec.structs.replace(spec, sent_cluster_time_s=cluster_clock.convert_time(sent_at_s))
+        reading = await self._clock_reader.read_clock(deadline_s, max(CLOCK_RESPONSE_TIMEOUT_S, timeout_s))
+        spec = msgspec.structs.replace(spec, sent_cluster_time_s=reading.clock.convert_time(sent_at_s))
         wait_s = URGENT_LONG_POLL_S if on_progress else max(URGENT_LONG_POLL_S, timeout_s)
         delay_s = 0.0  # Of the latest response, beyond its long poll. A slow store delays the next as well.
         while True:
@@ -283,7 +280,7 @@ class RunMethods:
                 UrgentRequest,
                 spec,
                 query={
-                    "clock_id": reading.clock_id,
+                    "clock_id": reading.id,
                     "check_program": None if check_program else "false",
                 },
                 wait_s=wait_s,

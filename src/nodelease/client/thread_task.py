@@ -25,6 +25,9 @@ class ThreadTask(Generic[ResultT]):
     def cancel(self) -> bool:
         return False
 
+    def cancelled(self) -> bool:
+        return False
+
     def result(self) -> ResultT:
         if self._error is not None:
             raise self._error

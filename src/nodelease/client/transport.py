@@ -2,7 +2,7 @@
 
 import socket
 import ssl
-from collections.abc import Coroutine, Sequence
+from collections.abc import Coroutine, Hashable, Sequence
 from contextlib import AbstractAsyncContextManager, suppress
 from typing import Any, NamedTuple, Protocol, TypeVar
 from urllib.parse import urlsplit
@@ -40,6 +40,8 @@ class Task(Protocol[ResultT_co]):
 
     def cancel(self) -> bool: ...
 
+    def cancelled(self) -> bool: ...
+
 
 class Transport(Protocol):
     async def send_request(
@@ -60,6 +62,9 @@ class Transport(Protocol):
 
     def start_task(self, coroutine: Coroutine[None, None, ResultT]) -> Task[ResultT]:
         """Run `coroutine` concurrently. It must end by itself, because a thread cannot be cancelled."""
+
+    def get_scope(self) -> Hashable:
+        """Only callers with the same scope can wait for each other's tasks."""
 
     async def wait_for_first(self, tasks: Sequence[Any], timeout_s: float | None = None) -> None:
         """Return when one of `tasks` is done, or after `timeout_s`."""
