@@ -47,11 +47,14 @@ def test_only_the_first_call_of_a_request_waits_for_the_quorum():
         request_ages_s.append(request_age_s)
 
     async def return_at_once(*_):
-        pass
+        return True
 
     call = VirtualCall(cluster)
-    call.replica = SimpleNamespace(quorum_check=SimpleNamespace(wait_for_quorum=wait_for_quorum))
+    call.replica = SimpleNamespace(
+        quorum_check=SimpleNamespace(wait_for_quorum=wait_for_quorum), store_client=None
+    )
     call.leader = SimpleNamespace(
+        overload_refusals=SimpleNamespace(load_refusals=return_at_once, find_refusal=lambda *_: None),
         urgent_intake=SimpleNamespace(wait_for_turn=return_at_once),
         get_command_quota=lambda _: SimpleNamespace(charge_command=lambda *_: None),
         wait_until=return_at_once,

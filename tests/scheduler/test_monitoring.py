@@ -22,12 +22,13 @@ def test_refusals_just_before_the_end_of_a_term_are_counted():
 
     cluster = Cluster(1)
     leader = SimpleNamespace(scheduler=cluster.scheduler, create_view=lambda: cluster.view)
+    leader.overload_refusals = SimpleNamespace(added_count=2)
     replica = SimpleNamespace(leader=leader, wait_until=refuse_requests_and_end_term)
     metrics = Metrics(
         replica, SimpleNamespace(store_members_up={}, certificate_expiry_times={}, token_expiry_times={})
     )
     asyncio.run(metrics._observe_term(leader))
-    assert metrics._registry.get_sample_value("nodelease_urgent_refusals_total") == 3
+    assert metrics._registry.get_sample_value("nodelease_urgent_refusals_total") == 3 + 2
 
 
 def test_replica_warns_of_the_certificates_of_the_other_replicas(start_cluster, monkeypatch):

@@ -9,6 +9,7 @@ from nodelease.protocol.errors import ForbiddenError
 from nodelease.protocol.resources import Principal, UrgentSpec
 from nodelease.scheduler.api.history_routes import HistoryRoutes
 from nodelease.scheduler.api.overview_routes import OverviewRoutes
+from nodelease.scheduler.service.overload_refusals import OverloadRefusals
 from tests.scheduler.harness import COMMAND, Cluster
 from tests.scheduler.test_reservations import create_reservation
 
@@ -16,6 +17,7 @@ from tests.scheduler.test_reservations import create_reservation
 def create_call(cluster, principal, **fields):
     replica = types.SimpleNamespace(name="scheduler1", config=cluster.config, event_log=None)
     fields |= {"sees_all_users": principal.role in ("viewer", "admin"), "is_visible": lambda _: True}
+    fields |= {"leader": types.SimpleNamespace(overload_refusals=OverloadRefusals()), "now_s": cluster.now_s}
     fields["health"] = types.SimpleNamespace(list_warnings=lambda _: [])
     return types.SimpleNamespace(
         principal=principal, view=cluster.view, scheduler=cluster.scheduler, replica=replica, **fields

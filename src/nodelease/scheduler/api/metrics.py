@@ -52,10 +52,12 @@ class Metrics(Collector):
         inherited_events = (e for e in reversed(ledger.events) if e.time_s < ledger.elected_time_s)
         sequence = next((event.sequence for event in inherited_events), 0)
         unstarted_owners: set[str] = set()
+        counted_refusal_count = 0  # Of those for overload, which have no event.
         while self._replica.leader is leader:
             # The last pass follows the end of the term, whose events the next leader does not count.
             await self._replica.wait_until(lambda: self._replica.leader is not leader, OBSERVATION_INTERVAL_S)
-            view = leader.create_view()
+            self._refusals.inc(leader.overload_refusals.added_count - counted_refusal_count)
+            view, counted_refusal_count = leader.create_view(), leader.overload_refusals.added_count
             for event in view.list_events(sequence, len(ledger.events), None):
                 sequence, owner = event.sequence, event.owner or ""
                 if owner.startswith("urgent:") and event.kind == "refused":

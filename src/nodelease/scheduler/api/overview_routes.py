@@ -54,7 +54,10 @@ class OverviewRoutes:
 
 
 def _add_warnings(call: Call, status: Status) -> Status:
-    return replace(status, warnings=[*status.warnings, *call.health.list_warnings(call.principal)])
+    warnings = [*status.warnings, *call.health.list_warnings(call.principal)]
+    if call.leader.overload_refusals.is_recent(call.now_s):
+        warnings.append("the leader is overloaded, and has refused urgent requests in the last minute")
+    return replace(status, warnings=warnings)
 
 
 def _build_status(call: Call) -> Status:

@@ -38,6 +38,7 @@ from nodelease.scheduler.api.program_check import require_program
 from nodelease.scheduler.api.run_logs import read_run_log, read_run_logs
 from nodelease.scheduler.api.step_routes import get_run_access
 from nodelease.scheduler.api.urgent_answer import wait_for_answer
+from nodelease.scheduler.api.urgent_entry import find_overload_refusal, wait_for_entry
 from nodelease.scheduler.batch_pool.pool import build_pool_state
 from nodelease.scheduler.drains import find_nodes
 from nodelease.scheduler.entities import Node, Pilot, Run
@@ -303,10 +304,8 @@ async def _request_urgent(
         body = replace(body, sent_cluster_time_s=(sent_time_s := call.now_s))
     if check_program:
         await require_program(call, body)
-    if find_user_run(call.scheduler.ledger, "urgent", body.id, call.principal.user) is None:
-        await call.replica.quorum_check.wait_for_quorum(call.now_s - sent_time_s)
-        rank = (-body.priority, sent_time_s + body.deadline_s)
-        await call.leader.urgent_intake.wait_for_turn(call.principal.user, rank)
+    if refusal := await wait_for_entry(call, body, sent_time_s):
+        return refusal
     _admit_run(call, body)
     run = call.scheduler.request_urgent(body, call.principal, call.now_s, clock_id, secrets.token_bytes(32))
     is_replay = _record_call(run, repr(body.sent_cluster_time_s))  # It is the same in each copy of a call.
@@ -382,6 +381,8 @@ async def _wait_for_run_end(call: Call, timeout_s: float) -> Run:
 
 
 async def _get_urgent(call: Call, wait: Wait = 0.0) -> resources.UrgentRequest:
+    if refusal := await find_overload_refusal(call):
+        return refusal
     return _build_run(call, await _wait_for_run_end(call, wait), resources.UrgentRequest)
 
 
@@ -390,6 +391,8 @@ async def _get_job(call: Call, wait: Wait = 0.0) -> resources.Job:
 
 
 async def _release_urgent(call: Call) -> resources.UrgentRequest:
+    if refusal := await find_overload_refusal(call):
+        return refusal
     call.scheduler.cancel_run(run := call.get_run(), call.now_s)
     return _build_run(call, run, resources.UrgentRequest)
 

@@ -14,12 +14,14 @@ from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.identifiers import OwnerKind
 from nodelease.scheduler.core import Output
+from nodelease.scheduler.owners.run_history import find_user_run
 from nodelease.scheduler.records import EventRecord
 from nodelease.scheduler.service.call_receipts import CallReceipts
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.command_quota import CommandQuota
 from nodelease.scheduler.service.driver import LeaderDriver
 from nodelease.scheduler.service.follower import Follower
+from nodelease.scheduler.service.overload_refusals import OverloadRefusals
 from nodelease.scheduler.service.urgent_intake import UrgentIntake
 from nodelease.scheduler.views import LedgerView
 from nodelease.store.mirror import BARRIER_KEY
@@ -39,11 +41,27 @@ class Leader(LeaderDriver):
         self._resumption_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()  # By topic.
         self._command_quotas: dict[OwnerKind, CommandQuota] = {}
         self.call_receipts = CallReceipts(self.codec)
-        self.urgent_intake = UrgentIntake(self._count_urgent_demands, self.wait_for_commit)
+        self.overload_refusals = OverloadRefusals()
+        self.urgent_intake = UrgentIntake(self)
 
-    def _count_urgent_demands(self) -> int:
+    def read_time_s(self) -> float:
+        return self.clock.read_time_s()
+
+    def get_step(self) -> int:
+        return self.scheduler.ledger.step
+
+    def count_pending_requests(self) -> int:
         ledger = self.scheduler.ledger
         return len(ledger.demands["urgent"]) if ledger.has_urgent_demands else 0
+
+    def is_in_flight(self, user: str, run_id: str) -> bool:
+        """Return whether the request's nodes are being taken or started, and it waits for nothing else."""
+        ledger = self.scheduler.ledger
+        if (run := find_user_run(ledger, "urgent", run_id, user)) is None:
+            return False
+        if (handoff := ledger.handoffs.get(run.owner)) is None or (assignment := handoff.assignment) is None:
+            return run.starting_rank_count > 0
+        return bool(handoff.nodes) and max(assignment.start_time_s, assignment.ready_time_s) <= ledger.now_s
 
     async def recover(self, follower: Follower) -> None:
         """Take over the ledger of `follower`, once it has every commit of the earlier terms."""
@@ -104,6 +122,8 @@ class Leader(LeaderDriver):
     async def _write_changes(
         self, puts: dict[str, bytes], deleted_keys: list[str], heartbeat: bytes, timeout_s: float
     ) -> None:
+        refusal_puts, refusal_keys = self.overload_refusals.take_changes(self.clock.read_time_s())
+        puts, deleted_keys = puts | refusal_puts, deleted_keys + refusal_keys
         await self._writer.commit(puts, deleted_keys, payload=heartbeat, timeout_s=timeout_s)
 
     async def wait_for_commit(self) -> None:

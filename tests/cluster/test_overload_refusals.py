@@ -1,0 +1,61 @@
+"""A request that overload keeps out of the ledger has a final answer like any other."""
+
+import asyncio
+import signal
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from nodelease import Client
+from nodelease.scheduler.service import overload_refusals
+from nodelease.scheduler.service.overload_refusals import RETENTION_S, OverloadRefusals, Refusal
+from tests.cluster.support import inject_fault
+from tests.cluster.test_gateways import find_leader
+
+
+def test_refusal_is_final_across_a_restart_of_the_leader(start_cluster, patch_daemons, tmp_path):
+    flag_path, output_path = tmp_path / "is_overloaded", tmp_path / "output"
+    patch_daemons(
+        "import sys",
+        "if 'nodelease.local.launcher' in sys.orig_argv:",
+        "    from nodelease.scheduler.service.urgent_intake import UrgentIntake",
+        f"    async def wait_for_turn(*_): return not os.path.exists({str(flag_path)!r})",
+        "    UrgentIntake.wait_for_turn = wait_for_turn",
+    )
+    cluster = start_cluster(1, 1, replicas=1)
+    with Client(cluster.client_config_path, timeout_s=60) as client:
+
+        def request_urgent(id, command=("touch", str(output_path))):
+            return client.request_urgent(command, id=id, nodes=1, deadline_s=60, walltime_s=60)
+
+        assert request_urgent("early", ["true"]).status == "granted"
+        flag_path.touch()
+        refusal = request_urgent("scan")
+        assert (refusal.status, refusal.secured_node_count) == ("refused", 0)
+        assert "overloaded" in refusal.reason
+        assert any("overloaded" in warning for warning in client.get_status().warnings)
+        assert request_urgent("early", ["true"]).status == "granted"
+        with inject_fault(cluster, [find_leader(cluster)], signal.SIGKILL):
+            flag_path.unlink()
+        answers = [request_urgent("scan"), client.wait_for_urgent("scan"), client.release_urgent("scan")]
+        assert {(answer.status, answer.reason) for answer in answers} == {("refused", refusal.reason)}
+        assert request_urgent("late", ["true"]).status == "granted"
+    assert not output_path.exists()
+
+
+@pytest.mark.parametrize(("now_s", "expected_ids"), [(0.0, ["4", "5", "6"]), (RETENTION_S + 5.5, ["6"])])
+def test_stored_refusals_are_bounded_and_expire(monkeypatch, now_s, expected_ids):
+    def start_term():
+        store_client = Mock(get_prefix=AsyncMock(return_value=dict(sorted(stored_values.items()))))
+        asyncio.run((refusals := OverloadRefusals()).load_refusals(store_client))
+        return refusals
+
+    monkeypatch.setattr(overload_refusals, "REFUSALS_PER_KEY", 2)
+    monkeypatch.setattr(overload_refusals, "MAX_KEY_COUNT", 2)
+    stored_values = {}
+    for index in range(7):
+        (refusals := start_term()).add_refusal(Refusal("alice", str(index), 1, 1.0, 0.0, index, 0.0))
+        puts, deleted_keys = refusals.take_changes(now_s if index == 6 else 0.0)
+        stored_values = {key: value for key, value in stored_values.items() if key not in deleted_keys} | puts
+    for term in (refusals, start_term()):
+        assert [id for id in "0123456" if term.find_refusal("alice", id)] == expected_ids
