@@ -18,6 +18,7 @@ import multiprocessing
 import os
 import random
 import signal
+import statistics
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
@@ -207,6 +208,17 @@ class BurstRun:
                     self._collect_calls(name, burst)
                     self._collect_calls(f"{name}, quiet user", quiet)
                 time.sleep(RECOVERY_TIME_S if has_fault else 0.0)
+        self._describe_steps(name)
+
+    def _describe_steps(self, name: str) -> None:
+        """From the scheduler's timelines of the granted requests."""
+        calls = [call for call in self.calls[name] if call.status == "granted"][-REQUERIED_CALL_COUNT:]
+        times_s = collections.defaultdict(list)
+        for call in calls:
+            for step, time_s in self._workload.client.get_urgent(call.id).timeline.items():
+                times_s[step].append(time_s)
+        steps = (f"{step} {statistics.median(each):.2f}/{max(each):.2f}" for step, each in times_s.items())
+        self.lines.append(f"{name}, p50/max s until: {', '.join(steps)}")
 
     def run_overload(self) -> None:
         peak_rate = self._run_phase("peak", 0.0)
@@ -303,7 +315,8 @@ def measure_bursts(options: argparse.Namespace) -> bool:
     for name, calls in run.calls.items():
         statuses = collections.Counter(call.status for call in calls)
         if statuses.keys() != {"granted"}:
-            print(f"{name}: {dict(statuses)}")
+            last_reason = next(call.reason for call in reversed(calls) if call.status != "granted")
+            print(f"{name}: {dict(statuses)}; the last reason: {last_reason}")
         if measured_calls := [call for call in calls if name != "overload" or call.status == "granted"]:
             samples[name] = [measure_start_latency(workload.evidence, call) for call in measured_calls]
     publish_samples(samples, options.samples)
