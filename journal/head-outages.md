@@ -56,3 +56,19 @@ neither the pilot's host nor any of its pilots does, the process is replaced. Cl
 With all packets of the host dropped, a submission and a long poll returned after 2.2 s in two runs on four cores, of which 0.5 s
 are the new process's imports. Beside four simulator processes on those cores they took 3.0 s, and once 8.2 s on two of them.
 A host that still answers the leader, but is cut off from the nodes or the store, is left as before, after 17 and 24 s.
+
+## A hung shared file system
+
+Task starts fell by 87% beside a stream of requests, although the tasks wrote nothing there. Each rank's exit code waited up to 10 s
+for the sync of its log, and the run kept its nodes meanwhile. A shorter wait would mark the logs of a merely slow file system
+as incomplete. So the two are separated: after 0.25 s the agent reports the exit, the leader frees the node, and only clients wait
+for the log, as they already did for stopped ranks. That replaces the special cases that applied such an exit before a cancellation,
+a disconnection or a loss. The cost is that a failover during the wait leaves the log marked as incomplete, and that a job which runs
+after this one can start before the log is saved.
+
+Ten nodes of two slots ran tasks of 0.3 s, beside one request a second for three nodes with a deadline of 1 s (one run of 14 s each):
+
+| | Tasks a second | While it hangs | Granted while it hangs |
+| --- | --- | --- | --- |
+| Before | 52.9 | 10.8 | 6 of 14 |
+| After | 51.0 | 48.0 | 14 of 14 |

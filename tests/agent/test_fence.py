@@ -505,7 +505,7 @@ def test_end_of_a_rank_is_reported_with_the_result_of_its_log(events):
 def test_slow_log_gives_a_pending_exit_until_the_walltime():
     driver = Driver([RANK_GRANT, True, 95.0])
     driver.fence.begin_log_sync(95.0)
-    for event in (Outcome(RANK_ATTEMPT_ID, 5, "exited", 3, 1.0), 96.9, Probe(), 97.0, TIMER):
+    for event in (Outcome(RANK_ATTEMPT_ID, 5, "exited", 3, 1.0), 95.2, Probe(), 95.25, TIMER):
         driver.apply_event(event)
     report = driver.select_effects(SendReport)[0].report
     assert (report.exit_code, report.pending_exit.exit_code, report.output_error) == (None, 3, "")

@@ -1,6 +1,7 @@
 """Failed ranks, silent nodes, stops and extensions, with the default timeouts on virtual time."""
 
 import pytest
+from msgspec.structs import replace
 
 from nodelease.config import Timeouts
 from nodelease.protocol.errors import ConflictError, InvalidInputError, UnavailableError
@@ -201,10 +202,9 @@ def test_cancel_keeps_the_result_of_a_run_that_waits_for_its_logs(
 ):
     run_id, nodes = cluster.start_run(kind, 2, **fields)
     for name, exit_code in zip(nodes, exit_codes, strict=False):
-        report = cluster.agents[name].build_report(cluster.now_s)
-        report.pending_exit = PendingExit(exit_code, "in progress")
-        cluster.scheduler.handle_agent_message(name, report, cluster.now_s)
-    assert cluster.get_states(run_id) == ("running", ["running", "running"])
+        report_pending_exit(cluster, name, exit_code)
+    cluster.run_for(1)
+    assert cluster.get_run(run_id).state == "running"
     cluster.scheduler.cancel_run(cluster.scheduler.get_run(kind, run_id), cluster.now_s)
     cluster.run_for(1)
     run = cluster.get_run(run_id)
@@ -213,6 +213,35 @@ def test_cancel_keeps_the_result_of_a_run_that_waits_for_its_logs(
         0,
         "in progress",
     )
+
+
+def report_pending_exit(cluster, name, exit_code):
+    """The agent's reports after the Revoke say that the log is still syncing."""
+    agent = cluster.agents[name]
+    report = agent.build_report(cluster.now_s)
+    report.pending_exit, report.command_epoch = PendingExit(exit_code, "in progress"), agent.epoch
+    agent.revoked_logs = (RevokedLog(agent.epoch, True, ""),)
+    for _ in range(2):
+        cluster.scheduler.handle_agent_message(name, report, cluster.now_s)
+    return report
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+@pytest.mark.parametrize("error", ["", "no space"])
+def test_node_is_free_while_clients_wait_for_its_log(cluster, kind, is_revoked, error):
+    run_id, [name] = cluster.start_run(kind, 1)
+    report, agent = report_pending_exit(cluster, name, 0), cluster.agents[name]
+    assert (cluster.scheduler.ledger.nodes[name].owner, cluster.get_run(run_id).state) == (None, "running")
+    if is_revoked:
+        cluster.run_for(1)
+        assert cluster.get_run(run_id).state == "running"
+        agent.revoked_logs = (RevokedLog(report.epoch, False, error),)
+        cluster.send_report(name)
+    else:
+        report = replace(report, pending_exit=None, exit_code=0, output_error=error)
+        cluster.scheduler.handle_agent_message(name, report, cluster.now_s)
+    run = cluster.get_run(run_id)
+    assert (run.state, run.ranks[0].output_error) == ("succeeded", error or None)
 
 
 @pytest.mark.parametrize("restarts", [0, 1])

@@ -24,6 +24,7 @@ from nodelease.agent.effects import (
 from nodelease.agent.outcome_delivery import OutcomeDelivery
 from nodelease.agent.ownership import (
     EXIT_PROGRESS_TIMEOUT_S,
+    PENDING_EXIT_DELAY_S,
     SLOW_LOG_THRESHOLD_S,
     STALL_TOLERANCE_S,
     Ownership,
@@ -268,7 +269,8 @@ class Fence:
         if (ownership := self._get_live_ownership()) is not None:
             ownership.log_sync_count += 1
             ownership.slow_log_at_s = now_s + SLOW_LOG_THRESHOLD_S
-            self._report_at_s = min(self._report_at_s, ownership.slow_log_at_s)
+            ownership.pending_exit_at_s = now_s + PENDING_EXIT_DELAY_S
+            self._report_at_s = min(self._report_at_s, ownership.pending_exit_at_s)
 
     def handle_log_sync(self, epoch: int, error: str, now_s: float) -> list[Effect]:
         """The sync of a `begin_log_sync` in the grant of `epoch` has ended, or has timed out."""
@@ -585,8 +587,9 @@ class Fence:
             self._effects += self._delivery.announce_slow_saves(now_s)
         if now_s >= self._report_at_s:
             self._report_at_s = now_s + self._timeouts.heartbeat_interval_s
-            if (latest := self._ownership) and latest.log_sync_count and now_s < latest.slow_log_at_s:
-                self._report_at_s = min(self._report_at_s, latest.slow_log_at_s)
+            if (latest := self._ownership) and latest.log_sync_count:
+                times_s = (latest.pending_exit_at_s, latest.slow_log_at_s, self._report_at_s)
+                self._report_at_s = min(time_s for time_s in times_s if time_s > now_s)
             self._effects.append(SendReport(self._create_report(now_s)))
         effects, self._effects = self._effects, []
         return effects

@@ -42,6 +42,7 @@ EXIT_PROGRESS_TIMEOUT_S = 60.0  # A revoked node whose killed processes make no 
 MAX_DEFERRAL_S = 0.5
 # After this time, the sync of a rank's log delays neither the end of its grant nor a restarted agent.
 SLOW_LOG_THRESHOLD_S = 2.0
+PENDING_EXIT_DELAY_S = 0.25  # After this time, that sync no longer keeps the node from its next owner.
 MAX_CHARGED_START_DELAY_S = 1.0  # A longer delay of a Grant does not count toward its command's walltime.
 # Covers the rounding of the estimate, and an exit without the agent's parallel release, which is slower.
 TEARDOWN_MARGIN_FACTOR = 4.0
@@ -92,6 +93,7 @@ class Ownership:
         self.expected_empty_at_s = -math.inf  # A time in the past means that it is unknown.
         self.log_sync_count = 0  # While it is positive, the report of the command's end is delayed.
         self.slow_log_at_s = math.inf  # When the latest of those syncs reaches `SLOW_LOG_THRESHOLD_S`.
+        self.pending_exit_at_s = math.inf  # When it reaches `PENDING_EXIT_DELAY_S`.
         self._node_name = node_name
         self._node = node
         self._end_margin_s = return_margin_s if grant.is_loan else 0.0
@@ -194,7 +196,7 @@ class Ownership:
         if (self.log_sync_count and self.is_revoked) or (is_log_slow and has_ended):
             report.output_error = report.output_error or PENDING_COPY_ERROR
         elif self.log_sync_count or self._may_have_exited(now_s):
-            if is_log_slow and self.exit_code is not None:
+            if self.log_sync_count and now_s >= self.pending_exit_at_s and self.exit_code is not None:
                 report.pending_exit = PendingExit(self.exit_code, self.output_error or PENDING_COPY_ERROR)
             # The leader reads no report after the one that ends the rank.
             report.state, report.exit_code, report.end_reason = "owned", None, None

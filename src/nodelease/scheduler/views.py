@@ -188,7 +188,9 @@ class LedgerView:
         common = resources.Run(
             id=spec.id,
             user=record.user,
-            state="running" if record.state == "failed" and run.syncing_ranks else record.state,
+            state="running"
+            if record.state in ("failed", "succeeded") and run.syncing_ranks
+            else record.state,
             requested_node_count=spec.nodes,
             nodes=record.nodes,
             argv=spec.command.argv if with_ranks else truncate_argv(spec.command.argv),

@@ -1,4 +1,4 @@
-"""The wait for the logs of ranks that were stopped because another had failed.
+"""The wait for the logs of ranks that have exited, or were stopped because another had failed.
 
 It delays no handoff, and is not stored: the ledger ends the run and frees its nodes as usual, and only
 clients see the run as `running` until the logs are synced. A new leader does not wait.
@@ -15,11 +15,16 @@ def start_log_wait(ledger: Ledger, run: Run, node: Node, report: NodeReport) -> 
     log, record = _find_log(run, report), run.record
     is_failing = record.state == "running" and record.first_failure is not None
     if is_failing and log is not None and log.is_syncing:
-        run.syncing_ranks[node.name] = run.stopping_ranks[node.name]
-        ledger.syncing_runs.setdefault(node.name, {})[run.owner] = run
-        record.output_errors[run.stopping_ranks[node.name]] = report.output_error
-        timeout_time_s = ledger.now_s + LOG_WAIT_TIMEOUT_S
-        ledger.timers.set(f"logs/{run.owner}", timeout_time_s, lambda: end_log_wait(ledger, run))
+        add_syncing_rank(ledger, run, node, run.stopping_ranks[node.name], report.output_error)
+
+
+def add_syncing_rank(ledger: Ledger, run: Run, node: Node, index: int, output_error: str) -> None:
+    """`output_error` stays unless the node reports the result of the sync in time."""
+    run.syncing_ranks[node.name] = index
+    ledger.syncing_runs.setdefault(node.name, {})[run.owner] = run
+    run.record.output_errors[index] = truncate_text(output_error)
+    timeout_time_s = ledger.now_s + LOG_WAIT_TIMEOUT_S
+    ledger.timers.set(f"logs/{run.owner}", timeout_time_s, lambda: end_log_wait(ledger, run))
 
 
 def apply_log_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
@@ -42,7 +47,11 @@ def end_log_wait(ledger: Ledger, run: Run) -> None:
 
 
 def _find_log(run: Run, report: NodeReport) -> RevokedLog | None:
-    return next((log for log in report.revoked_logs if log.epoch == run.record.epoch), None)
+    """Until its Revoke, the report's own fields describe the log."""
+    epoch, own_log = run.record.epoch, None
+    if report.command_epoch == epoch and (report.pending_exit or report.exit_code is not None):
+        own_log = RevokedLog(epoch, report.pending_exit is not None, report.output_error)
+    return next((log for log in report.revoked_logs if log.epoch == epoch), own_log)
 
 
 def _remove_syncing_rank(ledger: Ledger, run: Run, name: str) -> None:

@@ -10,12 +10,11 @@ import math
 
 import msgspec
 
-from nodelease.protocol.limits import truncate_text
 from nodelease.protocol.node import NodeReport, Probe
 from nodelease.protocol.resources import RankState
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.owners.log_syncs import start_log_wait
+from nodelease.scheduler.owners.log_syncs import add_syncing_rank, start_log_wait
 from nodelease.scheduler.owners.run_ends import describe_rank_end, finish_run, stop_ranks
 from nodelease.scheduler.ownership.transitions import fence_node, resend_terms
 from nodelease.scheduler.records import RankFailure
@@ -87,6 +86,10 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
     if report.exit_code is not None:
         record.exit_codes[index] = report.exit_code
         end_rank(ledger, run, node, "exited")
+    elif report.pending_exit is not None:
+        record.exit_codes[index] = report.pending_exit.exit_code
+        add_syncing_rank(ledger, run, node, index, report.pending_exit.output_error)
+        end_rank(ledger, run, node, "exited")
     elif report.end_reason == "end_time" and report.is_started:
         end_rank(ledger, run, node, "timed_out")
     elif report.end_reason == "start_missed":  # The only proof that nothing ran. Any other end is a loss.
@@ -109,7 +112,7 @@ def end_exited_ranks(ledger: Ledger, run: Run, names: list[str]) -> bool:
         if (report := node.report) and (pending := report.pending_exit) and report.epoch == node.state.epoch:
             has_pending_exit = True
             report = msgspec.structs.replace(
-                report, exit_code=pending.exit_code, output_error=truncate_text(pending.output_error)
+                report, exit_code=pending.exit_code, output_error=pending.output_error
             )
             apply_rank_report(ledger, run, node, report)
     return has_pending_exit
@@ -346,9 +349,6 @@ def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
     now_s, timeouts = ledger.now_s, ledger.timeouts
     since_times_s = {name: _get_silence_start(ledger, name) for name in run.ranks | run.stopping_ranks}
     silent_names = [name for name, s in since_times_s.items() if s + timeouts.node_timeout_s <= now_s]
-    _set_silence_timer(ledger, run, now_s)  # For the other ranks, if the next line ends one.
-    if end_exited_ranks(ledger, run, silent_names):
-        return
     are_all_silent = len(silent_names) == len(since_times_s)
     lost_times_s = {name: since_s + timeouts.node_timeout_s for name, since_s in since_times_s.items()}
     is_supervised = _is_coupled(run) or run.record.restart_count < run.record.spec.restarts
