@@ -221,6 +221,9 @@ class Driver:
         is_new_grant = isinstance(message, Grant) and message.epoch > agent.epoch
         previous_kill_time_s = agent.kill_time_s
         agent.apply_message(message, self.state.now_s)
+        if isinstance(message, Revoke):
+            end_time_s = min(message.signal_at_s, agent.kill_time_s, agent.empty_time_s)
+            node.has_lost_command = self.state.now_s < end_time_s and not agent.grant.queue_id
         if is_new_grant and agent.epoch == message.epoch:
             kind = "loan" if message.is_loan else "grant"
             self.state.trace(f"  {node.name} {kind} to {message.owner} until {message.end_by_s:.3f}")
@@ -243,6 +246,7 @@ class Driver:
 
     def _handle_agent_timer(self, node, timer_s):
         if node.timer_s == timer_s:
+            node.has_lost_command = False
             self.state.trace(f"  {node.name} is {node.agent.get_state(timer_s)}")
             self._has_changed = True
             self._send_report(node)

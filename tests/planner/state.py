@@ -22,6 +22,7 @@ class Node:
         self.fault = None  # "silent", "disconnected" or "rebooted"; the node then gets no messages.
         self.fault_time_s = self.repair_time_s = -math.inf
         self.timer_s = math.inf
+        self.has_lost_command = False  # It runs on until its end, although its run has failed.
         self.has_reported_estimate = False  # In its latest report.
         self._return_margin_s = return_margin_s
         self._boot_count = 0
@@ -29,6 +30,7 @@ class Node:
 
     def start_agent(self):
         self._boot_count += 1
+        self.has_lost_command = False
         self.agent = ModelAgent(
             self.description,
             f"boot{self._boot_count}",
@@ -46,7 +48,9 @@ class Node:
     def is_firmly_held(self):
         """True for the node of a command or of a loan."""
         agent = self.agent
-        return not agent.is_revoked and (agent.grant.is_loan or not agent.grant.queue_id)
+        return self.has_lost_command or (
+            not agent.is_revoked and (agent.grant.is_loan or not agent.grant.queue_id)
+        )
 
     def matches(self, spec):
         description = self.description

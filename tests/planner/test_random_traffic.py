@@ -21,7 +21,7 @@ def find_violations(results):
 )
 def test_oracle_finds_no_fault(first_seed):
     seeds = range(first_seed, first_seed + SEED_COUNT)
-    results = [run_seed(seed) for seed in seeds if seed not in FAILING_SEEDS.values()]
+    results = [run_seed(seed) for seed in seeds]
     assert find_violations(results) == {}
     expected_names = {
         *("urgent_started", "urgent_refused", "urgent_cancelled", "feasible_requests", "reserved_requests"),
@@ -67,27 +67,27 @@ REGRESSION_SEEDS = {
     "offer_of_an_emptied_node_beside_the_head": 1004025,
     "job_is_queued_again_after_its_kills": 9002327,
     "optional_node_held_by_an_earlier_request": 1013780,
-}
-# This list only shrinks: a change that makes another seed fail is a regression.
-FAILING_SEEDS = {
-    "floor_would_have_to_move_over_time": 1005243,
-    "backfill_moves_the_head_beside_a_reservation": 1007982,
-    "returned_node_stays_idle": 1008686,
-    "idle_node_replaces_an_exiting_one": 9000582,
-    "head_is_delayed_when_its_nodes_are_due": 9004578,
-    "node_of_a_lost_command_counts_as_feasible": 540,
-    "refusal_while_two_nodes_empty": 816,
+    "pilot_would_have_to_take_a_node_back": 1005243,
+    "minimum_of_the_head_beside_a_reservation": 1007982,
+    "advance_notice_moves_to_another_rack": 1008686,
+    "idle_node_beside_one_in_its_notice": 9000582,
+    "head_beside_a_lost_command": 9004578,
+    "request_beside_a_lost_command": 540,
+    "two_nodes_empty_at_the_cutoff": 816,
+    "node_empties_at_the_cutoff": 452557775,
+    "victim_is_needed_at_the_cutoff": 20007910,
+    "head_has_enough_nodes_that_end": 20004485,
+    "minimum_is_granted_with_a_loan": 20006663,
+    "optional_node_goes_to_a_new_request": 20018265,
+    "job_ends_within_the_grace": 20018426,
+    "job_ends_within_the_grace_of_later_plans": 21000202,
+    "growth_beside_a_distant_head": 21000993,
+    "spare_node_empties_before_the_substitute": 21001102,
 }
 
 
 @pytest.mark.parametrize("seed", REGRESSION_SEEDS.values(), ids=REGRESSION_SEEDS)
 def test_oracle_finds_no_fault_in_a_rare_situation(seed):
-    assert not run_seed(seed).violations
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner fails these seeds")
-@pytest.mark.parametrize("seed", FAILING_SEEDS.values(), ids=FAILING_SEEDS)
-def test_oracle_finds_no_fault_in_an_unsolved_situation(seed):
     assert not run_seed(seed).violations
 
 

@@ -65,7 +65,7 @@ def test_request_waits_for_a_walltime_that_ends_before_its_deadline():
 
 @pytest.mark.parametrize(
     ("fault", "delay_s", "node_state"),
-    [("is_muted", 0.75, "quarantined"), ("has_unkillable_process", 29.25, "draining")],
+    [("is_muted", 0.75, "quarantined"), ("has_unkillable_process", 29.375, "draining")],
 )
 def test_node_that_is_not_clean_gets_a_substitute_and_rejoins(cluster, fault, delay_s, node_state):
     """A node that answers has half of the time until the cutoff."""
@@ -100,7 +100,7 @@ def test_silent_substitute_costs_no_second_timeout():
         ("is_muted", 2, 0.0, 0.5),
         ("is_muted", 2, 0.4, 0.65),  # The others are slow too.
         ("is_muted", 3, 0.0, 0.75),  # The cause may be overload.
-        ("has_unkillable_process", 2, 0.0, 29.25),  # Its agent has answered.
+        ("has_unkillable_process", 2, 0.0, 29.375),  # Its agent has answered.
     ],
 )
 def test_only_a_small_silent_minority_gets_early_substitutes(

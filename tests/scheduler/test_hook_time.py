@@ -23,7 +23,7 @@ def start_request_with_hook(hook_timeout_s):
 @pytest.mark.parametrize("hook_timeout_s", [5.0, 600.0])
 def test_node_that_runs_its_hooks_gets_a_substitute_after_half_of_the_time(hook_timeout_s):
     cluster, run_id = start_request_with_hook(hook_timeout_s)
-    cluster.advance_time(29.2)
+    cluster.advance_time(29.3)
     assert (cluster.get_run(run_id).status, cluster.list_nodes_of("pilot:tomo")) == ("pending", ["n01"])
     cluster.advance_time(0.1)
     assert cluster.get_run(run_id).nodes == ["n01"]

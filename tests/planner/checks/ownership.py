@@ -59,6 +59,13 @@ class OwnershipCheck(Check):
             self.state.report_violation("wrong_node", f"{grant.owner} gets {node.name}, with {is_drained=}")
         if grant.is_loan and not self._is_message_delayed(node):
             self._headroom_users.append(f"the loan of {node.name}")
+        elif not self.state.config.policy.headroom_limits_jobs and self._is_minimum_or_job(grant):
+            self._exempt_start_s = self.state.now_s  # It may take what a loan has left in the same instant.
+
+    def _is_minimum_or_job(self, grant):
+        entry = self.state.entries[grant.owner]
+        held_count = len(self.state.list_nodes_of(grant.owner))
+        return entry.kind == "job" or (entry.kind == "pilot" and held_count <= entry.spec.min_nodes)
 
     def handle_pilot_message(self, pilot, message):
         if isinstance(message, Release):

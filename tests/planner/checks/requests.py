@@ -220,7 +220,7 @@ class RequestCheck(Check):
 
     def _get_firm_end(self, node):
         # A command's nodes return when all ranks have ended, which a node with a fault does not report.
-        ranks = self.state.entries[node.agent.owner].resource.nodes
+        ranks = self.state.entries[node.agent.grant.owner].resource.nodes
         is_unreported = not node.agent.grant.is_loan and any(self.state.nodes[name].fault for name in ranks)
         return float("inf") if is_unreported else node.agent.grant.end_by_s + FIRM_END_MARGIN_S
 
@@ -281,7 +281,17 @@ class RequestCheck(Check):
         limits = compute_lower_limits(
             state, lambda node: has_slow or not (node.is_slow or node in risky_nodes)
         )
+        for other in state.pending_requests:
+            if other.spec.priority >= request.spec.priority and not self._is_competitor(other, request):
+                self._deduct_later_victims(limits, request, other)
         return can_assign(demands, limits)
+
+    def _deduct_later_victims(self, limits, request, other):
+        """A pilot may decline a node that it has lost. It then keeps the one that `other` needs later."""
+        for owner in limits if other is not request and may_be_met(self.state, other) else ():
+            nodes = self.state.list_nodes_of(owner)
+            if any(node in request.matching_nodes and node not in other.matching_nodes for node in nodes):
+                limits[owner] -= min(other.spec.nodes, sum(node in other.matching_nodes for node in nodes))
 
     def _is_competitor(self, other, request):
         """Return False if `other` must not keep a node from `request`."""

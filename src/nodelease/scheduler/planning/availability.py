@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple, TypeVar
 from nodelease.protocol.allocation import NodeCost
 from nodelease.protocol.node import NodeDescription
 from nodelease.scheduler.entities import Node
-from nodelease.scheduler.ownership.states import Clean, Granted
+from nodelease.scheduler.ownership.states import LOST_COMMAND, Clean, Granted
 from nodelease.scheduler.planning.constraints import Health, NodeKind
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 
@@ -26,7 +26,7 @@ MAX_PENDING_KIND_COUNT = 1000
 
 KeyT = TypeVar("KeyT")
 
-# clean, emptying: without an owner.
+# clean, emptying: without an owner. A command that was declared lost runs on until `end_time_s`.
 # reclaimable:     a pilot's, and no loan.
 # firm:            a command's or a loan, until `end_time_s`.
 Status = Literal["clean", "emptying", "reclaimable", "firm"]
@@ -259,7 +259,8 @@ def _has_usable_kind(node: Node, position: _Position) -> bool:
 def _get_kind(node: Node) -> NodeKind:
     health: Health = "usable"
     if not node.is_usable:
-        health = "lost" if node.may_rejoin and node.drain is None else "unusable"
+        may_rejoin = node.may_rejoin or node.quarantine == LOST_COMMAND
+        health = "lost" if may_rejoin and node.drain is None else "unusable"
     description = node.description
     return NodeKind(
         health,
@@ -276,6 +277,8 @@ def _get_kind(node: Node) -> NodeKind:
 def _get_group(node: Node) -> Group:
     state = node.state
     if not isinstance(state, Granted):
+        if node.quarantine is not None and node.quarantine == LOST_COMMAND:
+            return Group("emptying", None, state.kill_time_s, node.preferred_pilot)
         return Group(
             "clean" if isinstance(state, Clean) else "emptying", None, -math.inf, node.preferred_pilot
         )

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 from nodelease.scheduler.entities import Node, Pilot
@@ -94,10 +94,15 @@ class Claims:
             or node.demand_id.startswith("growth:")
         )
 
-    def protect_previous_nodes(self, demand_id: str) -> None:
-        for node in self.list_previous_nodes(demand_id):
-            self.add_node(node, demand_id)
-            self.unfinished_nodes[node] = None
+    def protect_previous_nodes(self, demand_id: str, limits: Mapping[Pool, int] | None = None) -> None:
+        """Keep them, or those within `limits`, from the demands that are served before this one."""
+        nodes = self.list_previous_nodes(demand_id)
+        counts = Counter(self.count_by_pool(nodes) if limits is None else limits)
+        for node in nodes if limits is None else sorted(nodes, key=lambda node: not node.is_clean):
+            if counts[pool := self.get_pool(node)] > 0:
+                counts[pool] -= 1
+                self.add_node(node, demand_id)
+                self.unfinished_nodes[node] = None
 
     def release_previous_nodes(self, demand_id: str) -> list[Node]:
         nodes = self.list_previous_nodes(demand_id)

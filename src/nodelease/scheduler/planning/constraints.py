@@ -4,7 +4,8 @@ from typing import Literal, NamedTuple
 
 from nodelease.protocol.node import NodeSize
 
-# lost:     quarantined so recently that a restart or a brief partition would explain it.
+# lost:     quarantined so recently that a restart or a brief partition would explain it,
+#           or until a command that was declared lost ends.
 # unusable: drained, or quarantined for longer.
 Health = Literal["usable", "lost", "unusable"]
 

@@ -13,7 +13,7 @@ from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.planning.constraints import Constraints
 from nodelease.scheduler.records import ReservationRecord
 
-MAX_COMMIT_MARGIN_S = 1.0  # The commit and the grants need this much of the deadline, or a tenth of it.
+MAX_COMMIT_MARGIN_S = 0.75  # The commit and the grants need this much of the deadline, or a tenth of it.
 MAX_START_MARGIN_S = 0.5  # From a node's last check of the time until the command's first instruction.
 START_MARGIN_FRACTION = 0.05  # As in the SDK, so that no start follows its `unavailable`.
 MAX_REFUSAL_MARGIN_S = 3.0  # A refusal reaches a polling client after up to four commits.

@@ -2,6 +2,7 @@
 
 import math
 from bisect import bisect_left
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -193,11 +194,23 @@ class QueueTimelines:
             if quotas := self.find_quotas(
                 demand, time_s, time_s, with_lost=True, pools=pools
             ) or self._find_quotas_beside_reservations(demand, time_s, time_s, {}, pools):
-                handoff = self.ledger.handoffs.get(demand.id)
-                nodes = handoff.nodes.values() if handoff else ()
-                present_counts = self.ledger.availability.count_by_pool(nodes, self.supply.partition)
-                return QueueHead(demand, time_s, distribute_nodes(quotas, demand.node_count, present_counts))
+                return QueueHead(demand, time_s, self._choose_head_counts(demand, time_s, quotas))
         return None
+
+    def _choose_head_counts(self, demand: Demand, time_s: float, quotas: PoolCounts) -> PoolCounts:
+        """Once its victims are named, the nodes that need none come first, as they will at its start.
+
+        Earlier, that would draw the head to each node that is emptied for a pilot.
+        """
+        handoff, counts = self.ledger.handoffs.get(demand.id), Counter[Pool]()
+        nodes = handoff.nodes.values() if handoff else ()
+        present_counts = self.ledger.availability.count_by_pool(nodes, self.supply.partition)
+        if time_s <= self.ledger.now_s + demand.grace_s:
+            vacant_counts = {p: min(n, self.supply.count_vacant_nodes(p, time_s)) for p, n in quotas.items()}
+            counts.update(distribute_nodes(vacant_counts, demand.node_count, present_counts))
+        missing_count = demand.node_count - counts.total()
+        counts.update(distribute_nodes(Counter(quotas) - counts, missing_count, present_counts - counts))
+        return dict(counts)
 
     def add_bookings(
         self, demand: Demand, start_time_s: float, kill_time_s: float, counts: PoolCounts
@@ -206,6 +219,7 @@ class QueueTimelines:
         bookings = [(self.supply, Booking(demand, *interval, counts))]
         if demand.firm_node_count:
             pools = sorted(counts, key=lambda pool: (pool.contention[0], pool.matches))
-            firm_counts = distribute_nodes({pool: counts[pool] for pool in pools}, demand.firm_node_count)
+            free_counts = self.urgent.count_by_pool(pools, *interval, demand.firm_node_count)
+            firm_counts = distribute_nodes({p: counts[p] for p in pools}, demand.firm_node_count, free_counts)
             bookings.append((self.urgent, Booking(demand, *interval, firm_counts)))
         return [(timeline, timeline.add_booking(booking)) for timeline, booking in bookings]

@@ -23,7 +23,6 @@ FAILURES_PER_SPARE_NODE = 3
 # With less time until the cutoff, a slow substitute could not be replaced in turn, so each gets spares.
 LAST_ROUND_S = 3.0
 LAST_ROUND_SPARES_PER_FAILURE = 2
-SHORT_DEADLINE_S = 5.0  # With less time until the cutoff, an idle node replaces one that is still exiting.
 EXTRA_SUBSTITUTE_COUNT = 8  # Beyond one for each node. If all are slow, more would only kill more tasks.
 SIGNAL_DELAY_TOLERANCE_S = 0.25  # A later signal for a queue entry postpones the SIGKILL too.
 
@@ -65,7 +64,8 @@ class NodeSelector:
             assignment.ready_time_s = previous.ready_time_s
         failure_count = len(late) + (handoff.failure_count if handoff else 0)
         spare_count = failure_count // FAILURES_PER_SPARE_NODE if demand.kind == "urgent" else 0
-        if handoff and handoff.failure_count and demand.cutoff_time_s < now_s + LAST_ROUND_S:
+        is_overdue = now_s >= demand.last_kill_time_s + ledger.timeouts.substitution_timeout_s
+        if handoff and (handoff.failure_count or is_overdue) and demand.cutoff_time_s < now_s + LAST_ROUND_S:
             self._take_any_clean_nodes(clean)
             lost_count = min(handoff.failure_count, self._count_missing_nodes())
             spare_count = max(spare_count, LAST_ROUND_SPARES_PER_FAILURE * lost_count) if lost_count else 0
@@ -74,8 +74,6 @@ class NodeSelector:
 
         self._target_count = self.node_count + spare_count
         self._take_nodes(clean)
-        if self.start_time_s <= now_s and demand.cutoff_time_s < now_s + SHORT_DEADLINE_S:
-            self._take_nodes(self._iterate_replacements(emptying))
         self._take_nodes(emptying)
         if len(self._kill_times_s) + len(slow) + len(victims) >= self.node_count:
             self._target_count = self.node_count
@@ -163,7 +161,8 @@ class NodeSelector:
             if isinstance(state, Clean):
                 clean.append(node)
             elif isinstance(state, Granted) and state.end_time_s > self._get_ending_time():
-                victims += [node] if isinstance(state, Reclaiming) else []
+                is_ending = self.demand.kind == "urgent" and state.end_time_s <= self.latest_kill_time_s
+                victims += [node] if is_ending or isinstance(state, Reclaiming) else []
             elif self._get_late_time(node) <= self.ledger.now_s:
                 late.append(node)
             elif self._is_slow(node):
@@ -234,15 +233,6 @@ class NodeSelector:
                     break
                 yield node
 
-    def _iterate_replacements(self, nodes: list[Node]) -> Iterator[Node]:
-        """Yield idle nodes of the pools of `nodes`. They cost no work, and cannot turn out to be slow."""
-        counts = self.claims.count_by_pool(nodes if self.ledger.availability.groups["clean"] else ())
-        for node in self._iterate_nodes("clean") if counts else ():
-            pool = self.claims.get_pool(node)
-            if counts[pool] > 0 and not (node.demand_id or node.offer or node in self.claims.demand_ids):
-                counts[pool] -= 1
-                yield node
-
     def _take_unowned_nodes(self, status: Status, foreign_nodes: list[Node]) -> list[Node]:
         """Take offered nodes last, and return slow ones.
 
@@ -290,7 +280,11 @@ class NodeSelector:
             source.max_counts[pool] -= 1
 
     def _take_victims(self, nodes: list[Node]) -> None:
-        """Keep nodes that are being reclaimed, with their kill times if those are within the new bounds."""
+        """Keep nodes that are being reclaimed, with their kill times if those are within the new bounds.
+
+        Those that were taken instead of a victim, because they end by themselves, come first.
+        """
+        self._take_nodes(node for node in nodes if not isinstance(node.state, Reclaiming))
         earliest_time_s = (
             self._get_earliest_kill_time() if self.start_time_s > self.ledger.now_s else -math.inf
         )
@@ -359,21 +353,15 @@ class NodeSelector:
         return victims.waste_slot_s
 
     def _take_ending_nodes(self, kill_times_s: dict[Node, float]) -> bool:
-        """Take firm nodes that end within the notice periods of these victims, and return True if any is."""
-        ledger, missing_count = self.ledger, self._count_missing_nodes()
-        notice_times_s = {
-            node: time_s
-            for node, time_s in kill_times_s.items()
-            if time_s > self._get_ending_time()
-            and (pilot := ledger.get_pilot_of(node))
-            and time_s <= ledger.now_s + pilot.record.spec.notice_s
-        }
-        if not notice_times_s or self.demand.kind != "urgent":
+        """Take firm nodes that end before these victims would be killed, and return True if any is."""
+        missing_count, ending_time_s = self._count_missing_nodes(), self._get_ending_time()
+        later_times_s = {node: time_s for node, time_s in kill_times_s.items() if time_s > ending_time_s}
+        if not later_times_s or self.demand.kind != "urgent":
             return False
         times_by_pool: dict[Pool, list[float]] = {}
-        for node in sorted(notice_times_s, key=notice_times_s.__getitem__):
-            times_by_pool.setdefault(self.claims.get_pool(node), []).append(notice_times_s[node])
-        for pool, members in self.timeline.list_available_subsets("firm", max(notice_times_s.values())):
+        for node in sorted(later_times_s, key=later_times_s.__getitem__):
+            times_by_pool.setdefault(self.claims.get_pool(node), []).append(later_times_s[node])
+        for pool, members in self.timeline.list_available_subsets("firm", max(later_times_s.values())):
             times_s = times_by_pool.get(pool, [])
             for node in self.claims.iterate_unclaimed_nodes(members) if times_s else ():
                 if not times_s or node.end_time_s > times_s[-1]:

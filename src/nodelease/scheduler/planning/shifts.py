@@ -162,9 +162,11 @@ class ShiftableTimeline(ChargedTimeline):
     def _list_substitute_pools(self, booking: Booking) -> list[Pool]:
         """Return the pools that suit the booking's demand, and have the value of its `same_label`."""
         pools = self.list_pools(booking.demand, booking.start_time_s)
-        alternatives = self.list_alternatives(booking.demand, pools, 1)
         if booking.demand.same_label is None:
             return pools
+        alternatives = self.list_alternatives(booking.demand, pools, 1)
+        if booking.node_count == 1:  # No other node ties it to a value.
+            return [pool for pools in alternatives for pool in pools]
         return next((pools for pools in alternatives if not booking.counts.keys().isdisjoint(pools)), [])
 
     def list_pinned_pilots(self) -> set[Pilot]:
@@ -206,7 +208,7 @@ class ShiftableTimeline(ChargedTimeline):
     ) -> None:
         """Move other bookings off the nodes that `demand` could have without a victim."""
         if len(pools) > 1 and self.bookings and demand.same_label is None:
-            counts = {p: self.unowned_counts[p] + self.count_released_nodes(p, start_time_s) for p in pools}
+            counts = {p: self.count_vacant_nodes(p, start_time_s) for p in pools}
             free_counts = self.count_by_pool(pools, start_time_s, end_time_s, demand.node_count)
             needed_counts = Counter(distribute_nodes(counts, demand.node_count, free_counts))
             self.keep_free_nodes(needed_counts | Counter(present_counts), start_time_s, end_time_s, demand)

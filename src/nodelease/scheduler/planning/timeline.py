@@ -36,7 +36,7 @@ class Timeline:
         self.totals = {pool: totals[pool] for pool in sorted(totals, key=lambda pool: pool.contention)}
         self.unowned_counts: Counter[Pool] = Counter()
         for group, nodes in itertools.chain(groups["clean"].items(), groups["emptying"].items()):
-            if is_urgent or group.preferred_pilot is None:
+            if group.end_time_s == -math.inf and (is_urgent or group.preferred_pilot is None):
                 for pool, count in nodes.count_by_pool(partition).items():
                     self.unowned_counts[pool] += count
         self._available_counts = ledger.availability.reclaimable_counter.count_by_pool(partition)
@@ -139,6 +139,10 @@ class Timeline:
         """Return how many owned nodes of `pool` need no reclaim for a start at `time_s`."""
         released = self._released_counts.get(pool)
         return released.get_value(time_s + ENDING_TOLERANCE_S) if released else 0
+
+    def count_vacant_nodes(self, pool: Pool, time_s: float) -> int:
+        """Return how many nodes of `pool`, booked or not, need no reclaim for a start at `time_s`."""
+        return self.unowned_counts[pool] + self.count_released_nodes(pool, time_s)
 
     def count_free_nodes(
         self, pool: Pool, start_time_s: float, end_time_s: float, limit: float = math.inf

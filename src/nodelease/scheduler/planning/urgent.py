@@ -46,7 +46,10 @@ class RequestPlanner:
         bookings = self._list_bookings(is_distant=False)
         for booking in bookings:
             if booking.start_time_s <= self._now_s:
-                self._claims.protect_previous_nodes(booking.demand.id)
+                # What it has given up for another request must reach that one before it kills tasks.
+                previous = self._get_previous_assignment(booking.demand)
+                has_shrunk = previous and self._schedule.get_node_count(booking) < previous.node_count
+                self._claims.protect_previous_nodes(booking.demand.id, booking.counts if has_shrunk else None)
         for booking in bookings:
             self._assign_nodes(booking, is_distant=False)
         assignments = [self._plan.assignments[booking.demand.id] for booking in bookings]
@@ -55,6 +58,10 @@ class RequestPlanner:
             with self._schedule.lift_reservations(demand):
                 self._holds += self._plan_waiting_request(demand)
         self._add_holds()
+
+    def _get_previous_assignment(self, demand: Demand) -> Assignment | None:
+        handoff = self._ledger.handoffs.get(demand.id)
+        return handoff.assignment if handoff else None
 
     def _add_holds(self) -> None:
         for booking in self._holds:
@@ -159,10 +166,8 @@ class RequestPlanner:
             counts = timeline.count_by_pool(pools, start_time_s, booking.end_time_s, limit)
             for pool, count in counts.items():
                 if count > free_counts.get(pool, 0):
-                    unowned_count = timeline.unowned_counts[pool] + timeline.count_released_nodes(
-                        pool, start_time_s
-                    )
-                    free_counts[pool] = max(free_counts.get(pool, 0), min(count, unowned_count))
+                    vacant_count = timeline.count_vacant_nodes(pool, start_time_s)
+                    free_counts[pool] = max(free_counts.get(pool, 0), min(count, vacant_count))
         return timeline.choose_quotas(booking.demand, start_time_s, free_counts, node_count, booking.counts)
 
     def _fits_with_delay(self, booking: Booking, node_count: int, delay_s: float) -> bool:
