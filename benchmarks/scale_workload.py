@@ -31,10 +31,11 @@ LONG_JOB_NODE_FRACTION = 0.6  # Of the batch nodes.
 SHORT_JOB_DURATION_FRACTION = 0.1
 JOB_WALLTIME_MARGIN_S = 10.0
 GROWTH_FACTOR = 1.25  # A pilot's `max_nodes`, relative to its `nodes`.
-QUEUED_TASKS_PER_SLOT = (0.25, 0.4)  # A queue below the first is filled to the second.
+QUEUED_WORK_S = (100.0, 160.0)  # For each slot. A queue below the first is filled to the second.
 SHORT_TASK_DURATION_FRACTION = 0.15  # Of a long job. Only such tasks fit into a loan.
 SHORT_TASKS_PER_SLOT = 0.12  # At the start. Their priority is low, so they wait for loans.
 ARRAYS_PER_SUBMISSION = 40  # The tasks of one array have one duration and one variant.
+MIN_BUSY_FRACTION = 0.95  # The pilots' counts lag, and loans change hands.
 POLL_INTERVAL_S = 2.0
 POLLS_PER_ROUND = 10  # In which every pilot's queue is read once.
 SUBMITTER_COUNT = 8
@@ -61,6 +62,7 @@ class ScaleWorkload(Workload):
         self.loan_counts: list[tuple[float, int]] = []  # The nodes on loan, by time.
         self._options = options
         self._job_lock, self._has_jobs = threading.Lock(), True
+        self._queued_tasks_per_slot = [work_s / options.task_duration for work_s in QUEUED_WORK_S]
         self._slot_counts: dict[str, int] = {}
         self._job_numbers, self._poll_numbers = itertools.count(), itertools.count()
         self._batch_node_count = math.ceil(BATCH_NODE_FRACTION * options.nodes)
@@ -70,7 +72,7 @@ class ScaleWorkload(Workload):
 
     def start_load(self, real_nodes: list[str], timeout_s: float) -> None:
         """The real nodes join last, so that they are spread over the pilots."""
-        options, client = self._options, self.client
+        options, client, started_at_s = self._options, self.client, read_clock_s()
         if real_nodes:
             client.drain_nodes(real_nodes)
         node_count = options.nodes - self._batch_node_count - len(real_nodes)
@@ -83,7 +85,9 @@ class ScaleWorkload(Workload):
             self._slot_counts[name] = size * self.slots
         with ThreadPoolExecutor(SUBMITTER_COUNT) as executor:
             list(executor.map(self._submit_first_tasks, self.pilots))
+        print(f"the first tasks are submitted after {read_clock_s() - started_at_s:.0f} s", flush=True)
         self._submit_jobs(client, options.jobs)
+        print(f"the jobs are submitted after {read_clock_s() - started_at_s:.0f} s", flush=True)
         # A node above a pilot's `nodes` would be spare for the waiting job, and then nothing is lent.
         for index, (name, size) in enumerate(zip(self.pilots, sizes, strict=True)):
             if real_count := len(real_nodes[index :: len(sizes)]):
@@ -96,12 +100,17 @@ class ScaleWorkload(Workload):
         for function in (self._refill_queues, self._record_loans):
             self._refills.append(start_thread(lambda function=function: self._poll(function)))
 
+        check_numbers = itertools.count(1)
+
         def is_busy() -> bool:
             time.sleep(POLL_INTERVAL_S)
             self._raise_refill_errors()
             status = client.get_status()
             owned_count = options.nodes - self._batch_node_count
-            return status.task_counts.get("running", 0) >= 0.98 * self.slots * owned_count
+            busy_fraction = status.task_counts.get("running", 0) / (self.slots * owned_count)
+            if next(check_numbers) % POLLS_PER_ROUND == 0:
+                print(f"{busy_fraction:.0%} of the slots are busy in term {status.term}", flush=True)
+            return busy_fraction >= MIN_BUSY_FRACTION
 
         wait_until(is_busy, timeout_s, "busy pilots")
 
@@ -138,7 +147,7 @@ class ScaleWorkload(Workload):
         slot_count = self._slot_counts[pilot]
         with Client(self._config_path, timeout_s=CLIENT_TIMEOUT_S) as client:
             self._submit_tasks(client, pilot, slot_count, min_fraction=0.001)
-            self._submit_tasks(client, pilot, math.ceil(QUEUED_TASKS_PER_SLOT[0] * slot_count))
+            self._submit_tasks(client, pilot, math.ceil(self._queued_tasks_per_slot[0] * slot_count))
             self._submit_tasks(client, pilot, math.ceil(SHORT_TASKS_PER_SLOT * slot_count), is_short=True)
 
     def _submit_tasks(
@@ -182,7 +191,9 @@ class ScaleWorkload(Workload):
             if loaned_slot_s := pilot.loaned_node_count * self.slots * POLLS_PER_ROUND * POLL_INTERVAL_S:
                 task_count = math.ceil(1.3 * loaned_slot_s / self._short_duration_s)
                 self._submit_tasks(client, name, task_count, is_short=True)
-            min_count, max_count = (share * self._slot_counts[pilot.name] for share in QUEUED_TASKS_PER_SLOT)
+            min_count, max_count = (
+                share * self._slot_counts[pilot.name] for share in self._queued_tasks_per_slot
+            )
             if (queued_count := pilot.task_counts.get("queued", 0)) < min_count:
                 self._submit_tasks(client, pilot.name, math.ceil(max_count - queued_count))
 
