@@ -65,11 +65,11 @@ average of 50 to 90; stolen time was not recorded. In the starved run, three sim
 ## Costs
 
 - A leader that is cut off during a request resigns after 0.39 s; see the review below.
-- A slow link to the store misses the target of 5 s, because it delays the reports too.
+- A slow link to the store first missed the target of 5 s, because it delays the reports too; see the last section.
 - Each replica makes one commit, two TLS handshakes and up to ten reads more in a second. Idle, with 3 replicas and 4 nodes, a
   scheduler uses 10 to 13% of a core instead of 0.5.0's 7 to 8.5%, and the store's members together about 30% instead of 25%. Both
   releases ran at once on 2 cores of a host with a load average above 100, so these figures are inflated, and they include all other
-  changes since 0.5.0. A watch could replace the followers' reads; it was not tried.
+  changes since 0.5.0.
 - The store does not grow: after 7 idle minutes it used 192 KB, as after the first minute (0.5.0: 152 KB).
 - With production intervals the decision doubled the events of a simulator seed (244,000 instead of 119,000 for six seeds). The random
   seeds therefore step it every 0.5 s (161,000), and `tests/simulation/test_leadership.py` uses the production intervals.
@@ -104,3 +104,18 @@ one replica never resigned, two changed the leader once for each fault of the le
 Each now has a test that detects it.
 
 **A lost property.** Release 0.5.0 kept a leader that clients called although its followers could not. It is now replaced once.
+
+## The slow link, and the idle cost
+
+| Change | Effect |
+| --- | --- |
+| The 2 s of confirmation count from the start of the first slow commit. The successor must still have measured since the fault was noticed | A slow link: 3.8 to 5.2 s instead of 5.8 to 7.6 s (simulated, 12 seeds) |
+| A follower reads the reports once a second, and at once when a watch shows that the leader needs answers. A stalled watch costs a second, and no safety | A slow link: 3.3 to 4.8 s (20 seeds). An idle follower: 17% of a core instead of 19% |
+| A healthy follower is called every 3 s while no fault is suspected | 13% instead of 17% in another run. A broken port: 4.1 to 4.9 s, as before |
+
+Both versions ran at once on a host with a load average of about 50, where a single replica, which measures nothing, took 9%. The
+wrong guess was that the reads dominate: one costs 6 ms there, but a test call 11 ms at the caller and about 17 ms at the server.
+The leader still takes 13%, most of it for the heartbeats on which a failover within a second depends.
+
+The 8.7 s of the starved run remain. A replica that is short of CPU time is excused for stalled calls, and each shortage restarts the
+confirmation. Counting through those periods would save at most 2 s, and could depose a leader that is only overloaded.

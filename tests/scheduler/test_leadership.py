@@ -84,7 +84,7 @@ def find_resignation_time(counts, *, has_stalled_request=False, report_count=80,
             decision.record_stalled_request(now_s)
         if is_busy:
             decision.record_cpu_shortage(now_s)
-        decision.record_commit(counts.get("commit_s", 0.0))
+        decision.record_commit(counts.get("commit_s", 0.0), now_s)
         decision.start_measurement(now_s)
         decision.finish_measurement(PeerCounts(counts.get("agents", 100), counts.get("service_hosts", 0)))
         if decision.compare_replicas(now_s):
@@ -109,7 +109,7 @@ STALLED = {"has_stalled_request": True, "has_sent_data": True}
         pytest.param({"agents": 26}, STALLED, 2.25, id="request_and_over_a_quarter"),
         pytest.param({"agents": 0}, STALLED | {"has_sent_data": False}, 2.25, id="request_and_keepalive"),
         pytest.param({"agents": 0}, STALLED | {"has_resigned": True}, 0.25, id="request_and_hold_down"),
-        pytest.param({"commit_s": 0.5}, {"max_commit_s": 0.1}, 2.25, id="slow_commits"),
+        pytest.param({"commit_s": 0.5}, {"max_commit_s": 0.1}, 2.0, id="slow_commits"),
         pytest.param({"commit_s": 0.5}, {"max_commit_s": 0.2}, None, id="all_commits_slow"),
         pytest.param({"commit_s": 0.2}, {}, None, id="harmless_commits"),
         pytest.param({"commit_s": 0.5}, {"is_busy": True}, None, id="busy"),

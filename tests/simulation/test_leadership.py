@@ -1,6 +1,7 @@
 """Which replica leads under lasting gray faults: whole clusters of the fault simulator, on virtual time."""
 
 import itertools
+from unittest.mock import Mock
 
 import pytest
 
@@ -92,7 +93,7 @@ def cluster(request):
 def test_faulty_leader_is_replaced_once_and_named(cluster, fault):
     leader = cluster.leader_names[0]
     cluster.set_fault(fault, leader)
-    cluster.advance_time(FAILOVER_S + (3 if fault == "slow_store_link" else 0))  # It slows the reports too.
+    cluster.advance_time(FAILOVER_S)
     assert len(cluster.leader_names) == 2
     cluster.advance_time(70)
     assert len(cluster.leader_names) == 2
@@ -235,3 +236,14 @@ def test_short_faults_depose_no_leader(cluster):
         cluster.set_fault(fault, cluster.leader_names[0], -1)
         cluster.advance_time(3)
     assert len(cluster.leader_names) == 1
+
+
+def test_idle_follower_reads_once_a_second_and_rarely_calls_the_other(cluster, monkeypatch):
+    _, name, other_name = cluster.list_names()
+    [decision] = [each.leadership.decision for each in cluster.list_replicas() if each.name == name]
+    for method in ("record_reports", "record_call"):
+        monkeypatch.setattr(decision, method, Mock(wraps=getattr(decision, method)))
+    cluster.advance_time(30)
+    called_names = [call.args[0] for call in decision.record_call.call_args_list]
+    assert decision.record_reports.call_count <= 32
+    assert (called_names.count(other_name), len(called_names)) == (10, 40)

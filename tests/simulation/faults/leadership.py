@@ -12,6 +12,8 @@ from nodelease.transport.tls import Identity
 from tests.simulation.faults.event_loop import Future, Process
 from tests.simulation.faults.site import Site
 
+WATCH_DELAY_S = 0.01
+
 
 class SimulatedLeadership(LeadershipDriver):
     def __init__(self, site: Site, process: Process, peers: Peers, clock: ClusterClock) -> None:
@@ -19,6 +21,9 @@ class SimulatedLeadership(LeadershipDriver):
         self.is_campaigning = False
         self._site, self._process, self._clock = site, process, clock
         self._is_step_due: Future[None] = Future()
+        site.store.report_watches[process.name] = lambda report: process.call_later(
+            WATCH_DELAY_S, partial(self._handle_watched_report, report)
+        )
         process.start_task(self.run_steps())
         self._call_replicas()
 
@@ -40,12 +45,20 @@ class SimulatedLeadership(LeadershipDriver):
 
     async def _write_report(self, report: ReplicaReport) -> None:
         store = self._site.store
-        write = partial(store.replica_reports.__setitem__, self._process.name, report)
+
+        def write() -> None:
+            store.replica_reports[self._process.name] = report
+            for name, watch in store.report_watches.items():
+                if report.needs_answers and name != self._process.name:
+                    watch(report)
+
         await store.call(self._process, write, STORE_TIMEOUT_S)
 
     def _call_replicas(self) -> None:
         network, caller = self._site.network, self._process.name
         for name in (name for name in self._site.replica_names if name != caller):
+            if not self.decision.start_call(name, self._read_clock_s()):
+                continue
             server, _ = network.listeners.get(Identity("scheduler", name), (None, None))
             failure, delay_s = None, 0.0
             if network.is_blocked(caller, name) or network.is_blocked(name, caller):

@@ -31,6 +31,7 @@ class Store:
         self.guards: dict[str, Guard] = {}
         self.values: dict[str, bytes] = {}
         self.replica_reports: dict[str, ReplicaReport] = {}
+        self.report_watches: dict[str, Callable[[ReplicaReport], object]] = {}  # By replica.
         self.slow_link_counts: Counter[str] = Counter()  # By machine. Its requests are delayed.
         self.has_archive = network.loop.is_drawn(ARCHIVE_PROBABILITY)
         self.archive: dict[str, bytes] = {}  # The files of `archive_directory`.

@@ -22,6 +22,7 @@ STALLED_REQUEST_S = 1.5  # A request counts as stalled for this long.
 CUT_OFF_FACTOR = (
     4  # A stalled request needs no confirmation if a follower reaches this many times the agents.
 )
+CANDIDATE_CALL_INTERVAL_S = 2.9  # Each call costs both sides a TLS handshake.
 BUSY_MEMORY_S = 3.0
 COMMIT_SAMPLE_COUNT = 2
 
@@ -44,6 +45,7 @@ class _Suspicion:
     part: Part
     measured_at_s: float
     noticed_at_s: float
+    began_at_s: float  # Slow commits show that the fault is older, and they delay its notice.
     agent_count: int
 
 
@@ -55,7 +57,9 @@ class LeadershipDecision:
         self._counts = PeerCounts(0, 0)
         self._started = self._finished = _Measurement(-math.inf, False, {})
         self._calls: dict[str, CallFailure | None] = {}
+        self._called_times_s: dict[str, float] = {}
         self._commit_durations_s = deque([0.0], maxlen=COMMIT_SAMPLE_COUNT)
+        self._commit_start_times_s = deque([-math.inf], maxlen=COMMIT_SAMPLE_COUNT)
         self._busy_at_s = self._stalled_at_s = self._resigned_at_s = -math.inf
         self._suspicion: _Suspicion | None = None
         self._fault_times_s: dict[tuple[str, Part], float] = {}  # When each began.
@@ -69,16 +73,31 @@ class LeadershipDecision:
     def record_reports(self, reports: Mapping[str, ReplicaReport], now_s: float) -> None:
         """The first report that is read of a replica can have any age, so only its successors count."""
         for name, report in reports.items():
-            previous = self._reports.get(name)
-            if name != self._name and (previous is None or previous[0].time_s != report.time_s):
-                self._reports[name] = (report, now_s if previous else -math.inf)
+            if self.is_new_report(name, report):
+                self._reports[name] = (report, now_s if name in self._reports else -math.inf)
+
+    def is_new_report(self, name: str, report: ReplicaReport) -> bool:
+        previous = self._reports.get(name)
+        return name != self._name and (previous is None or previous[0].time_s != report.time_s)
+
+    def start_call(self, name: str, now_s: float) -> bool:
+        """Return whether to call `name` now. A healthy follower is called rarely until a fault appears."""
+        reports = self._get_current_reports(now_s)
+        is_suspected = self.needs_answers(now_s) or any(r.needs_answers for r in reports.values())
+        is_healthy = name in reports and reports[name].can_lead and self._calls.get(name) is None
+        is_recent = now_s < self._called_times_s.get(name, -math.inf) + CANDIDATE_CALL_INTERVAL_S
+        if is_healthy and is_recent and not is_suspected:
+            return False
+        self._called_times_s[name] = now_s
+        return True
 
     def record_call(self, name: str, failure: CallFailure | None) -> None:
         self.has_news |= (failure is None) != (self._calls.get(name) is None)
         self._calls[name] = failure
 
-    def record_commit(self, duration_s: float) -> None:
+    def record_commit(self, duration_s: float, started_at_s: float) -> None:
         self._commit_durations_s.append(duration_s)
+        self._commit_start_times_s.append(started_at_s)
 
     def record_cpu_shortage(self, now_s: float) -> None:
         self._busy_at_s = now_s
@@ -167,8 +186,9 @@ class LeadershipDecision:
             suspicion is not None and fault.part == "agents" and agent_count > suspicion.agent_count
         )
         if suspicion is None or suspicion.part != fault.part or is_connecting:
+            began_at_s = self._commit_start_times_s[0] if fault.part == "store" else now_s
             suspicion = self._suspicion = _Suspicion(
-                fault.part, self._finished.started_at_s, now_s, agent_count
+                fault.part, self._finished.started_at_s, now_s, began_at_s, agent_count
             )
         confirmed_names = [name for name in best_names if self._is_confirmed(reports[name], suspicion, now_s)]
         if not confirmed_names:
@@ -188,7 +208,7 @@ class LeadershipDecision:
             required_time_s = suspicion.measured_at_s
         else:
             duration_s = HOLD_DOWN_CONFIRMATION_S if rival.has_resigned else CONFIRMATION_S
-            required_time_s = suspicion.noticed_at_s + duration_s
+            required_time_s = max(suspicion.noticed_at_s, suspicion.began_at_s + duration_s)
         return required_time_s <= rival.answered_times_s.get(self._name, -math.inf) <= now_s
 
     def _update_faults(self, reports: Mapping[str, ReplicaReport], now_s: float) -> None:

@@ -14,6 +14,7 @@ from nodelease.scheduler.service.peers import Peers
 POLL_INTERVAL_S = 0.1
 FAST_POLL_INTERVAL_S = 0.025  # While the leader waits for answers.
 LEADER_READ_INTERVAL_S = 0.3  # Otherwise.
+FOLLOWER_READ_INTERVAL_S = 0.95  # While no replica needs answers.
 
 
 class LeadershipDriver(ABC):
@@ -22,6 +23,7 @@ class LeadershipDriver(ABC):
         self._peers, self._read_clock_s = peers, read_clock_s
         self._survey = PeerSurvey(peers)
         self._survey_end_s, self._read_at_s = math.inf, -math.inf
+        self._asked_at_s = -math.inf  # When another replica was last seen to need answers.
         peers.on_isolation_check = self._handle_isolation_check
 
     @abstractmethod
@@ -51,6 +53,12 @@ class LeadershipDriver(ABC):
             interval_s = FAST_POLL_INTERVAL_S if self.decision.needs_answers(now_s) else POLL_INTERVAL_S
             await self._wait_for_request(max(0.0, min(interval_s, self._survey_end_s - now_s)))
 
+    def _handle_watched_report(self, report: ReplicaReport) -> None:
+        """A watch can lag or stall, so it only causes reads."""
+        if report.needs_answers:
+            self._asked_at_s = self._read_clock_s()
+            self._request_step()
+
     def _handle_isolation_check(self) -> None:
         if not self.decision.needs_answers(self._read_clock_s()):  # Otherwise the interval is short already.
             self._request_step()
@@ -62,20 +70,23 @@ class LeadershipDriver(ABC):
             decision.finish_measurement(self._survey.count_peers())
         if is_leader := self._peers.leader is not None:  # A stalled request must not wait for the read.
             self._apply_decision(now_s)
-        if (
-            not is_leader
-            or now_s >= self._read_at_s + LEADER_READ_INTERVAL_S
-            or decision.needs_answers(now_s)
-        ):
+        interval_s = LEADER_READ_INTERVAL_S if is_leader else FOLLOWER_READ_INTERVAL_S
+        is_asked = not is_leader and now_s < self._asked_at_s + FOLLOWER_READ_INTERVAL_S
+        if now_s >= self._read_at_s + interval_s or is_asked or decision.needs_answers(now_s):
             reports = await self._read_reports()
             now_s = self._read_at_s = self._read_clock_s()
+            if any(
+                report.needs_answers and decision.is_new_report(name, report)
+                for name, report in reports.items()
+            ):
+                self._asked_at_s = now_s
             decision.record_reports(reports, now_s)
             self._apply_decision(now_s)
         if decision.has_news:
             try:
                 await self._write_report(decision.take_report(now_s))
             finally:
-                decision.record_commit(self._read_clock_s() - now_s)
+                decision.record_commit(self._read_clock_s() - now_s, now_s)
 
     def _apply_decision(self, now_s: float) -> None:
         decision = self.decision

@@ -17,7 +17,7 @@ from nodelease.scheduler.service.cpu_load import measure_load
 from nodelease.scheduler.service.leadership_driver import LeadershipDriver
 from nodelease.scheduler.service.peers import Peers
 from nodelease.store.client import StoreClient
-from nodelease.store.replica_reports import fetch_reports, publish_report
+from nodelease.store.replica_reports import fetch_reports, publish_report, watch_reports
 from nodelease.transport.endpoints import connect_socket
 from nodelease.transport.tls_layer import HandshakePool
 
@@ -54,6 +54,7 @@ class LeadershipMonitor(LeadershipDriver):
             for replica in self._others:
                 group.create_task(self._call_periodically(replica, context))
             group.create_task(self._track_load())
+            group.create_task(watch_reports(self._client, self._handle_watched_value))
             await self.run_steps()
 
     def _can_lead(self) -> bool:
@@ -77,6 +78,11 @@ class LeadershipMonitor(LeadershipDriver):
                 )
         return reports
 
+    def _handle_watched_value(self, value: bytes) -> None:
+        if self._peers.leader is None:
+            with contextlib.suppress(msgspec.DecodeError):
+                self._handle_watched_report(msgspec.msgpack.decode(value, type=ReplicaReport))
+
     async def _write_report(self, report: ReplicaReport) -> None:
         await publish_report(self._client, self._name, msgspec.msgpack.encode(report))
 
@@ -91,9 +97,10 @@ class LeadershipMonitor(LeadershipDriver):
         """A failure is discarded if this process was delayed meanwhile, which may have caused it."""
         while True:
             started_at_s, delay_count = read_clock_s(), self._delay_count
-            failure = await send_test_call(replica.http_address, context)
-            if failure is None or self._delay_count == delay_count:
-                self.decision.record_call(replica.name, failure)
+            if self.decision.start_call(replica.name, started_at_s):
+                failure = await send_test_call(replica.http_address, context)
+                if failure is None or self._delay_count == delay_count:
+                    self.decision.record_call(replica.name, failure)
             await asyncio.sleep(started_at_s + CALL_INTERVAL_S - read_clock_s())
 
 
