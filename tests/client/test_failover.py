@@ -361,6 +361,8 @@ def test_slow_burst_shares_one_clock_reading_and_one_poll_of_each_follower(
     paths = []
 
     async def serve(request):
+        if request.path == "/v1/urgent/batch":  # As in release 0.5.0.
+            raise web.HTTPMethodNotAllowed("POST", ["GET"])
         paths.append(request.path)
         if request.path == "/v1/clock":
             return create_response(ClockReading(0.0))

@@ -77,6 +77,15 @@ class Endpoint(web.AbstractRouteDef):
 
     async def parse_arguments(self, request: web.Request) -> dict[str, Any]:
         """Return the arguments of `function` that follow its context."""
+        arguments = self.parse_query(request)
+        if "body" in self.types:
+            arguments["body"] = await read_body(request, self.decoded_body_type)
+        elif request.body_exists:
+            await read_body(request, Spec)  # Any field is unknown.
+        return arguments
+
+    def parse_query(self, request: web.Request) -> dict[str, Any]:
+        """Return the arguments from the path and the query."""
         self._validate_query_names(request)
         arguments = {}
         for parameter in self.parameters:
@@ -87,10 +96,6 @@ class Endpoint(web.AbstractRouteDef):
                 raise InvalidInputError(f"the query parameter {name} is required")
         if "wait" in arguments:
             arguments["wait"] = min(arguments["wait"], MAX_WAIT_S)
-        if "body" in self.types:
-            arguments["body"] = await read_body(request, self.decoded_body_type)
-        elif request.body_exists:
-            await read_body(request, Spec)  # Any field is unknown.
         return arguments
 
     def _validate_query_names(self, request: web.Request) -> None:
@@ -134,7 +139,10 @@ async def receive_body(request: web.Request) -> bytes:
 
 
 async def read_body(request: web.Request, body_type: type[ValueT]) -> ValueT:
-    body = await receive_body(request)
+    return decode_body(await receive_body(request), body_type)
+
+
+def decode_body(body: bytes, body_type: type[ValueT]) -> ValueT:
     if len(body) > MAX_BODY_COMMA_COUNT and (comma_count := body.count(b",")) > MAX_BODY_COMMA_COUNT:
         raise TooLargeError(
             f"the request body has too many values: {comma_count=} exceeds {MAX_BODY_COMMA_COUNT=}; split it"

@@ -15,6 +15,7 @@ from nodelease.api.call_pacing import CallPacer
 from nodelease.api.endpoints import CALL_ORDER, MAX_BODY_BYTES, PRINCIPAL, Endpoint, create_response
 from nodelease.api.idle_connections import IDLE_TIMEOUT_S, IdleConnections
 from nodelease.api.openapi import build_document
+from nodelease.protocol.batches import BATCH_PATH, URGENT_PATH
 from nodelease.protocol.errors import (
     InvalidInputError,
     NodeleaseError,
@@ -28,7 +29,7 @@ from nodelease.transport.endpoints import reserve_port
 from nodelease.transport.tls import Identity, create_context
 
 PUBLIC_ROUTE_PREFIX = "public"  # A route whose name starts with it needs no token.
-URGENT_PATHS = ("/v1/clock", "/v1/urgent")  # Their calls do not wait behind the same user's other calls.
+URGENT_PATHS = ("/v1/clock", URGENT_PATH, BATCH_PATH)  # Their calls wait behind no other call of their user.
 
 _AUTHENTICATOR = web.AppKey("authenticator", Authenticator)
 _CALL_PACER = web.AppKey("call_pacer", CallPacer)
@@ -153,7 +154,7 @@ async def _authenticate(request: web.Request, handler: Handler) -> web.StreamRes
     except UnauthenticatedError:
         await pacer.wait_for_turn(None)
         raise
-    await pacer.wait_for_turn((request[PRINCIPAL].user, request.path in URGENT_PATHS))
+    await wait_for_turn(request)
     if (encoding := request.headers.get("Content-Encoding", "")).lower() not in ("", "identity"):
         raise InvalidInputError(f"Content-Encoding={encoding!r} is not supported; send the body uncompressed")
     response = await handler(request)
@@ -161,6 +162,11 @@ async def _authenticate(request: web.Request, handler: Handler) -> web.StreamRes
     if request.method == "GET" or request.path.endswith("/tasks/summary"):
         await _find_principal(request)
     return response
+
+
+async def wait_for_turn(request: web.Request) -> None:
+    """Pace an authenticated call, or a part of it."""
+    await request.app[_CALL_PACER].wait_for_turn((request[PRINCIPAL].user, request.path in URGENT_PATHS))
 
 
 async def _find_principal(request: web.Request) -> Principal:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 import socket
 from collections import defaultdict
@@ -26,6 +27,7 @@ from nodelease.client.transport import (
     reload_authorities,
     set_path_timeouts,
 )
+from nodelease.client.urgent_batches import UrgentBatches
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.identifiers import QUEUE_ID_HEADER
 
@@ -51,6 +53,16 @@ class _Connector(aiohttp.TCPConnector):
         return connection
 
 
+async def _send_request(
+    pool: aiohttp.ClientSession, address: str, method: str, target: str, body: bytes | None
+) -> aiohttp.ClientResponse:
+    if pool.closed:  # By `close`, while the request waited for its batch.
+        raise ConnectionAbortedError("the client has closed its connections")
+    timeout = aiohttp.ClientTimeout(sock_connect=MAX_HANDSHAKE_TIMEOUT_S)
+    url = f"https://{address}{target}"
+    return await pool.request(method, url, data=body, allow_redirects=False, timeout=timeout)
+
+
 @dataclass
 class _CallQueue:
     semaphore: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_CALLS))
@@ -62,6 +74,7 @@ class _LoopState:
     """Connections and semaphores belong to one event loop."""
 
     pool: aiohttp.ClientSession | None = None
+    batches: UrgentBatches = field(default_factory=UrgentBatches)
     call_queues: dict[str | None, _CallQueue] = field(default_factory=lambda: defaultdict(_CallQueue))
 
 
@@ -88,19 +101,14 @@ class AsyncTransport:
             pool = state.pool = aiohttp.ClientSession(connector=connector, headers=self._headers)
             await self._discard_closed_loops()
         _PATH_TIMEOUTS.set(path_timeouts)
+        send = functools.partial(_send_request, pool, address, method)
         try:
-            async with (
-                asyncio.timeout(get_timeout(deadline_s)),
-                pool.request(
-                    method,
-                    f"https://{address}{target}",
-                    data=body,
-                    allow_redirects=False,
-                    timeout=aiohttp.ClientTimeout(sock_connect=MAX_HANDSHAKE_TIMEOUT_S),
-                ) as response,
-            ):
-                location, queue_id = map(response.headers.get, ("Location", QUEUE_ID_HEADER))
-                return Response(response.status, location, await response.read(), queue_id)
+            async with asyncio.timeout(get_timeout(deadline_s)):
+                if body and (answer := await state.batches.send_request(address, target, body, send)):
+                    return answer
+                async with await send(target, body) as response:
+                    location, queue_id = map(response.headers.get, ("Location", QUEUE_ID_HEADER))
+                    return Response(response.status, location, await response.read(), queue_id)
         except aiohttp.ClientConnectorCertificateError as error:
             reload_authorities(self._context, self._config, error)
             raise error.certificate_error from None

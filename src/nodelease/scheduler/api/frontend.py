@@ -4,6 +4,7 @@ It runs in an API process, or on a small site in the replica. Either way it reac
 """
 
 import contextlib
+import functools
 import itertools
 import os
 import socket
@@ -26,11 +27,13 @@ from nodelease.api.endpoints import (
 )
 from nodelease.api.server import create_api_context, create_runner
 from nodelease.config import SiteConfig
+from nodelease.protocol.batches import BATCH_PATH, URGENT_PATH
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.resources import ClockReading, LeaderAddress
 from nodelease.scheduler.api import routes
 from nodelease.scheduler.api.admission import AdmissionQueue, LightCallAdmission
 from nodelease.scheduler.api.backend import Answer, ApiCall, Backend, Target
+from nodelease.scheduler.api.batch_route import serve_batch
 from nodelease.scheduler.api.dashboard_routes import DashboardRoutes
 from nodelease.scheduler.api.leader_relay import LeaderRelay
 from nodelease.scheduler.api.rpc import RpcClient
@@ -78,8 +81,11 @@ class Frontend:
         self._context = create_api_context(config.tls_directory, Identity("scheduler", name))
 
     def _list_routes(self) -> list[web.AbstractRouteDef]:
+        endpoints = routes.list_endpoints(self._serve_operation)
+        [urgent_endpoint] = (endpoint for endpoint in endpoints if endpoint.name == f"POST {URGENT_PATH}")
         return [
-            *routes.list_endpoints(self._serve_operation),
+            *endpoints,
+            web.post(BATCH_PATH, functools.partial(serve_batch, urgent_endpoint, self._send_call)),
             Endpoint("GET", "/v1/clock", "viewer", self._read_clock),
             Endpoint("GET", "/v1/leader", "viewer", self._find_leader),
             web.route("*", "/v1/pilots/{name}/tasks{tail:.*}", self._redirect_to_pilot),
@@ -129,6 +135,12 @@ class Frontend:
         ordering = (*parse_copy(request), request.query.get("term"))
         target = Target(request.path, dict(request.match_info), arguments, *ordering)
         return ApiCall(next(self._keys), endpoint.name, get_principal(request), target, body)
+
+    async def _send_call(
+        self, request: web.Request, endpoint: Endpoint, target: Target, body: bytes
+    ) -> Answer:
+        call = ApiCall(next(self._keys), endpoint.name, get_principal(request), target, body)
+        return await self._backend.serve_call(call)
 
     async def _forward_call(
         self, method: Callable[[ApiCall], Awaitable[Answer]], call: ApiCall, request: web.Request
