@@ -77,6 +77,7 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
 
 - [Where the main job's time goes](where-the-time-goes.md)
 - [Handoff latency](handoff-latency.md)
+- [Asking a node before it is reclaimed](probe-before-kill.md)
 - [The light storm after the robust node](light-storm.md)
 - [The storms with one agent on each machine](storms-on-separate-machines.md)
 - [Task throughput](task-throughput.md)

@@ -5,16 +5,14 @@ import os
 
 import pytest
 
-# The check admits a request whose nodes answer late. tests/scheduler/test_program_check.py covers that.
+# A late answer is a refusal and no rejection. tests/scheduler/test_program_check.py covers that.
 _PATCH = """
 import sys
 
 if "nodelease.local.launcher" in sys.orig_argv:  # It forks the daemons.
-    from nodelease.agent import program_queries
-    from nodelease.scheduler.api import program_check
+    from nodelease.scheduler import program_checks
 
-    program_queries.LOOKUP_TIMEOUT_S = program_check.MAX_CHECK_S = program_check.MAX_CHECK_AFTER_ERROR_S = 60
-    program_check.MAX_DEADLINE_FRACTION = 0.5
+    program_checks.MAX_VERDICT_DELAY_S, program_checks.MAX_VERDICT_DEADLINE_FRACTION = 60, 0.5
 """
 
 

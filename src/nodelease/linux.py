@@ -36,6 +36,7 @@ _SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN, _SYS_PIDFD_GETFD = 424, 434, 438
 _CAPABILITY_HEADER = (ctypes.c_uint32 * 2)(0x20080522, 0)  # Version 3, and the calling thread.
 _CapabilitySets = ctypes.c_uint32 * 6  # Effective, permitted and inheritable: the low words, then the high.
 _SYS_KEYCTL = {"x86_64": 250, "aarch64": 219, "riscv64": 219, "ppc64le": 271, "ppc64": 271, "s390x": 280}
+_SYS_SETGROUPS = {"x86_64": 116, "aarch64": 159, "riscv64": 159, "ppc64le": 81, "ppc64": 81, "s390x": 206}
 _KEYCTL_JOIN_SESSION_KEYRING = 1
 _MFD_CLOEXEC = 1
 _MS_NOSUID_NODEV = 0x6
@@ -198,6 +199,12 @@ def list_group_ids(user: str, group_id: int) -> tuple[int, ...]:
         capacity, group_ids = count.value, (ctypes.c_uint * count.value)()
         _libc.getgrouplist(os.fsencode(user), ctypes.c_uint(group_id), group_ids, ctypes.byref(count))
     return tuple(group_ids[: count.value])
+
+
+def set_thread_groups(group_ids: tuple[int, ...]) -> None:
+    """Unlike `os.setgroups`, it changes no other thread. It needs root."""
+    number, array = _SYS_SETGROUPS[os.uname().machine], (ctypes.c_uint * len(group_ids))(*group_ids)
+    _check_result("setgroups", _libc.syscall(ctypes.c_long(number), ctypes.c_long(len(array)), array))
 
 
 def set_file_system_ids(user_id: int, group_id: int) -> None:

@@ -6,15 +6,12 @@ import signal
 
 import pytest
 
-from nodelease.agent.containment.private_paths import PrivatePaths
-from nodelease.agent.program_queries import ProgramQueries
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
-from nodelease.protocol.node import NodeReport, ProgramQuery, RankCommand, Revoke
+from nodelease.protocol.node import NodeReport, RankCommand, Revoke
 from tests.agent.harness import (
     AGENT_SCRIPT,
     CURRENT_USER,
-    TIMEOUT_S,
     open_patched_site,
     open_site,
     wait_until,
@@ -131,18 +128,3 @@ def test_revoke_signals_a_command_that_has_had_its_walltime_warning():
             await site.wait_for_files("terminated")
 
     asyncio.run(run_command())
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-def test_inaccessible_directory_in_path_does_not_hide_a_missing_program(tmp_path, monkeypatch):
-    monkeypatch.setattr("nodelease.agent.program_queries.LOOKUP_TIMEOUT_S", TIMEOUT_S)
-    (tmp_path / "private").mkdir(0o700)
-
-    async def look_up_program():
-        answers = []
-        queries = ProgramQueries(answers.append, PrivatePaths())
-        queries.start_lookup(ProgramQuery(1, "nobody", "misspelled", "/", f"/usr/bin:{tmp_path}/private"))
-        await wait_until(lambda: not queries._child_count)
-        return [answer.error for answer in answers]
-
-    assert asyncio.run(look_up_program()) == ["program='misspelled' is not in PATH"]

@@ -57,9 +57,6 @@ def test_rank_that_gets_its_grant_after_the_deadline_fails_the_run(request_with_
     assert (request.state, sorted(r.state for r in request.ranks)) == ("failed", ["exited", "not_started"])
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="one confirmed start suffices for `granted`")
-def test_granted_request_has_started_on_every_node(request_with_blocked_grants):
+def test_request_that_starts_on_only_some_nodes_is_not_granted(request_with_blocked_grants):
     answer = request_with_blocked_grants(1)
-    states = [rank.state for rank in answer.ranks]
-    if answer.status == "granted" and "starting" in states:
-        raise TimeoutError(f"the request is granted with {states=}")
+    assert (answer.status, "its nodes were committed" in answer.reason) == ("unavailable", True)

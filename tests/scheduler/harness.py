@@ -13,6 +13,7 @@ from nodelease.protocol.node import (
     NodeReport,
     Probe,
     ProbeUnacknowledged,
+    ProgramAnswer,
     Revoke,
 )
 from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSpec
@@ -44,6 +45,8 @@ class ModelAgent:
         self.is_muted_from_grant = (
             False  # It answers every probe, but misses its next Grant and all after it.
         )
+        self.is_muted_from_revoke = False  # The same, from its next Revoke.
+        self.program_error = ""  # With None, its lookups hang.
         self.nonce = 0.0
         self.revocations = []
 
@@ -162,6 +165,7 @@ class Cluster:
     def _deliver_to_agent(self, name, message):
         agent = self.agents[name]
         agent.is_muted |= agent.is_muted_from_grant and isinstance(message, Grant)
+        agent.is_muted |= agent.is_muted_from_revoke and isinstance(message, Revoke)
         if agent.is_unreachable:
             if isinstance(message, Probe) and message.ack_timeout_s:
                 notice = ProbeUnacknowledged(message.nonce)
@@ -172,6 +176,11 @@ class Cluster:
                 )
         elif isinstance(message, Probe) and message.is_conditional:
             return
+        elif not agent.is_muted and isinstance(message, Probe) and message.program_query:
+            agent.apply_message(message)
+            if agent.program_error is not None:
+                answer = ProgramAnswer(message.program_query.id, agent.program_error)
+                self.scheduler.handle_agent_message(name, answer, self.now_s)
         elif not agent.is_muted and isinstance(message, LeaderAnnouncement | Grant | Revoke | Probe):
             agent.nonce = self.now_s if isinstance(message, LeaderAnnouncement) else agent.nonce
             agent.apply_message(message)
@@ -216,10 +225,10 @@ class Cluster:
             costs.append(NodeCost(node, 1, start_time_s, 0.0, ends))
         self.send_as_pilot(name, Renew(0.0, self.demands[name], costs))
 
-    def request_urgent(self, nodes, user="user", **fields):
+    def request_urgent(self, nodes, user="user", check_program=False, **fields):
         fields = {"id": f"u{next(self._ids)}", "deadline_s": 60, "walltime_s": 100, "grace_s": 0} | fields
         spec = UrgentSpec(nodes=nodes, command=COMMAND, **fields)
-        self.scheduler.request_urgent(spec, Principal(user, "admin"), self.now_s)
+        self.scheduler.request_urgent(spec, Principal(user, "admin"), self.now_s, check_program=check_program)
         self.advance_time(0)
         return spec.id
 

@@ -65,10 +65,10 @@ def test_request_waits_for_a_walltime_that_ends_before_its_deadline():
 
 @pytest.mark.parametrize(
     ("fault", "delay_s", "node_state"),
-    [("is_muted", 0.75, "quarantined"), ("has_unkillable_process", 29.375, "draining")],
+    [("is_muted_from_revoke", 44.0625, "draining"), ("has_unkillable_process", 44.0625, "draining")],
 )
 def test_node_that_is_not_clean_gets_a_substitute_and_rejoins(cluster, fault, delay_s, node_state):
-    """A node that answers has half of the time until the cutoff."""
+    """A node that is being emptied has three quarters of the time until the cutoff."""
     setattr(cluster.agents["n00"], fault, True)
     request_id = cluster.request_urgent(2)
     cluster.advance_time(delay_s - 0.05)
@@ -78,6 +78,7 @@ def test_node_that_is_not_clean_gets_a_substitute_and_rejoins(cluster, fault, de
     assert cluster.get_run(request_id).nodes == ["n01", "n02"]
     assert cluster.view.list_nodes()[0].state == node_state
     setattr(cluster.agents["n00"], fault, False)
+    cluster.agents["n00"].is_muted = False
     cluster.connect_agent("n00")
     cluster.advance_time(0.1)
     assert "n00" in cluster.list_nodes_of("pilot:a")
@@ -97,17 +98,17 @@ def test_silent_substitute_costs_no_second_timeout():
 @pytest.mark.parametrize(
     ("fault", "failed_count", "proof_delay_s", "expected_start_s"),
     [
-        ("is_muted", 2, 0.0, 0.5),
-        ("is_muted", 2, 0.4, 0.65),  # The others are slow too.
-        ("is_muted", 3, 0.0, 0.75),  # The cause may be overload.
-        ("has_unkillable_process", 2, 0.0, 29.375),  # Its agent has answered.
+        ("is_muted", 2, 0.0, 0.01),
+        ("is_muted", 2, 0.4, 0.4),  # It does not add to the delay of the others.
+        ("is_muted", 9, 0.0, 0.25),  # The cause may be overload.
+        ("has_unkillable_process", 2, 0.0, 44.0625),  # Its agent has answered.
     ],
 )
 def test_only_a_small_silent_minority_gets_early_substitutes(
     fault, failed_count, proof_delay_s, expected_start_s
 ):
-    cluster = Cluster(15)
-    cluster.start_pilot("a", 15)
+    cluster = Cluster(20)
+    cluster.start_pilot("a", 20)
     cluster.publish_costs("a", {name: index + 1 for index, name in enumerate(cluster.agents)})
     for agent in list(cluster.agents.values())[:failed_count]:
         setattr(agent, fault, True)
@@ -116,7 +117,7 @@ def test_only_a_small_silent_minority_gets_early_substitutes(
     cluster.advance_time(proof_delay_s)
     cluster.agents["n09"].has_unkillable_process = False
     cluster.send_report("n09")
-    cluster.advance_time(30)
+    cluster.advance_time(50)
     assert cluster.get_run(request_id).timeline["started"] == pytest.approx(expected_start_s)
 
 

@@ -26,12 +26,12 @@ def test_queue_is_not_planned_while_proofs_keep_arriving(monkeypatch, gap_s, is_
 
     monkeypatch.setattr(planner, "compute_plan", record_scope)
     for agent in cluster.agents.values():
-        agent.is_muted = True
+        agent.is_muted_from_revoke = True
     request_id = cluster.request_urgent(6, grace_s=0)
     for name, agent in cluster.agents.items():
         cluster.scheduler.ledger.request_queue_plan()
         cluster.advance_time(gap_s)
-        agent.is_muted = False
+        agent.is_muted = agent.is_muted_from_revoke = False
         agent.apply_message(
             build_node_message(cluster.scheduler.ledger, cluster.scheduler.ledger.nodes[name])
         )

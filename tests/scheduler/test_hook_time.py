@@ -20,10 +20,10 @@ def start_request_with_hook(hook_timeout_s):
     return cluster, cluster.request_urgent(1, deadline_s=60)
 
 
-@pytest.mark.parametrize("hook_timeout_s", [5.0, 600.0])
-def test_node_that_runs_its_hooks_gets_a_substitute_after_half_of_the_time(hook_timeout_s):
+@pytest.mark.parametrize(("hook_timeout_s", "wait_s"), [(5.0, 43.75), (600.0, 29.375)])
+def test_node_that_runs_its_hooks_gets_a_substitute_while_that_has_time_for_its_own(hook_timeout_s, wait_s):
     cluster, run_id = start_request_with_hook(hook_timeout_s)
-    cluster.advance_time(29.3)
+    cluster.advance_time(wait_s - 0.05)
     assert (cluster.get_run(run_id).status, cluster.list_nodes_of("pilot:tomo")) == ("pending", ["n01"])
     cluster.advance_time(0.1)
     assert cluster.get_run(run_id).nodes == ["n01"]

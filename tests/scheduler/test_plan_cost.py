@@ -152,10 +152,9 @@ def test_renewals_leave_no_reference_cycles():
 def test_large_handoff_waits_longer_for_a_silent_node(monkeypatch):
     monkeypatch.setattr(handoff_state, "MESSAGE_DURATION_PER_NODE_S", 0.3)
     cluster = Cluster(12)
-    cluster.start_pilot("a", 12)
     for agent in cluster.agents.values():
         agent.is_muted = True
-    cluster.request_urgent(10, grace_s=0)
+    cluster.submit_job(10, 100)
     nodes = cluster.scheduler.ledger.nodes.values()
     cluster.advance_time(2)
     assert not any(node.quarantine for node in nodes)

@@ -1,33 +1,165 @@
-import asyncio
-from types import SimpleNamespace
+"""An urgent request asks its nodes whether they can run its command, before it reclaims any."""
 
 import pytest
 
-from nodelease.protocol.errors import InvalidInputError
-from nodelease.protocol.message import Command
 from nodelease.protocol.node import ProgramAnswer
-from nodelease.protocol.resources import UrgentSpec
-from nodelease.scheduler.api.program_check import require_program
-from tests.scheduler.harness import Cluster
+from nodelease.protocol.resources import NodeSelection, Principal, UrgentSpec
+from tests.scheduler.harness import COMMAND, Cluster
 
-SILENT_NODE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a silent node may have it")
+ERROR = "program='true' does not exist"
 
 
-@pytest.mark.parametrize(
-    ("silent_name", "nodes"), [(None, 1), ("n00", 2), pytest.param("n00", 1, marks=SILENT_NODE)]
-)
-def test_program_that_no_node_has_is_rejected(silent_name, nodes):
-    def answer_probe(name, _):
-        [(query_id, handle_answer)] = peers.program_answer_handlers.items()
-        if name != silent_name:
-            handle_answer(name, ProgramAnswer(query_id, "it does not exist"))
+def create_cluster(node_count=20, busy_count=20, errors=None):
+    """The first nodes are the cheapest victims."""
+    cluster = Cluster(node_count)
+    if busy_count:
+        pilot = cluster.start_pilot("a", busy_count)
+        cluster.publish_costs("a", {name: index + 1 for index, name in enumerate(sorted(pilot.nodes))})
+    cluster.advance_time(2)
+    for index, error in (errors or {}).items():
+        cluster.agents[f"n{index:02d}"].program_error = error
+    return cluster
 
-    peers = SimpleNamespace(program_answer_handlers={}, send_to_agent=answer_probe)
-    call = SimpleNamespace(
-        scheduler=Cluster(3).scheduler,
-        replica=SimpleNamespace(peers=peers),
-        principal=SimpleNamespace(user="alice"),
+
+def submit_request(cluster, nodes, **fields):
+    fields = {"id": "u", "deadline_s": 5, "walltime_s": 60, "grace_s": 0} | fields
+    spec = UrgentSpec(nodes=nodes, command=COMMAND, **fields)
+    return cluster.scheduler.request_urgent(
+        spec, Principal("user", "admin"), cluster.now_s, check_program=True
     )
-    spec = UrgentSpec(id="scan", command=Command(("/absent",), "/"), nodes=nodes, deadline_s=5, walltime_s=60)
-    with pytest.raises(InvalidInputError, match="no task was killed"):
-        asyncio.run(require_program(call, spec))
+
+
+def list_reclaimed_names(cluster):
+    return sorted(name for e in cluster.scheduler.ledger.events if e.kind == "reclaimed" for name in e.nodes)
+
+
+def send_answer(cluster, run, name, error, **fields):
+    answer = ProgramAnswer(run.program_check.query.id, error, **fields)
+    cluster.scheduler.handle_agent_message(name, answer, cluster.now_s)
+
+
+def get_node(cluster, name):
+    return cluster.view.find_node(name)
+
+
+@pytest.mark.parametrize("fields", [{}, {"start_after_s": 100, "deadline_s": 200}])
+@pytest.mark.parametrize(("silent_name", "nodes"), [(None, 1), (None, 3), ("n00", 2), ("n00", 1)])
+@pytest.mark.parametrize("busy_count", [0, 3])
+def test_program_that_no_node_has_is_rejected(silent_name, nodes, busy_count, fields):
+    cluster = create_cluster(3, busy_count, dict.fromkeys(range(3), ERROR))
+    if silent_name:
+        cluster.agents[silent_name].is_muted = True
+    check = submit_request(cluster, nodes, **fields).program_check
+    cluster.advance_time(2 if silent_name else 0.05)
+    assert ERROR in check.rejection and "no task was killed" in check.rejection
+    cluster.advance_time(30)
+    ledger = cluster.scheduler.ledger
+    assert list_reclaimed_names(cluster) == []
+    assert not any(node.start_fault for node in ledger.nodes.values())
+    assert not (ledger.runs or ledger.handoffs or ledger.program_checks)
+    assert not [key for key in cluster.store if "runs/" in key]
+
+
+def test_id_of_a_rejected_request_is_free_in_the_same_step():
+    cluster = create_cluster(1, 1, {0: None})
+    run = submit_request(cluster, 1)
+    cluster.advance_time(0)
+    send_answer(cluster, run, "n00", ERROR)
+    cluster.agents["n00"].program_error = ""
+    submit_request(cluster, 1, walltime_s=70)
+    cluster.advance_time(0)
+    cluster.elect_leader()
+    assert cluster.get_run("u").status == "granted"
+
+
+def test_first_node_without_the_program_does_not_reject_a_request_that_slower_nodes_can_run():
+    cluster = create_cluster(3, 3, {0: ERROR, 1: None, 2: None})
+    run = submit_request(cluster, 1, deadline_s=30)
+    cluster.advance_time(1.5)
+    for name in ("n01", "n02"):
+        cluster.agents[name].program_error = ""
+        send_answer(cluster, run, name, "")
+    cluster.advance_time(2)
+    assert cluster.get_run("u").status == "granted"
+
+
+@pytest.mark.parametrize("nodes", [1, 6])
+@pytest.mark.parametrize("error", [ERROR, None])
+def test_node_that_cannot_run_the_command_keeps_its_tasks_and_leaves_service_until_it_can(error, nodes):
+    cluster = create_cluster(errors={0: error})
+    run = submit_request(cluster, nodes)
+    cluster.advance_time(0.011)
+    assert run.record.nodes == list_reclaimed_names(cluster) == list(cluster.agents)[1 : nodes + 1]
+    cluster.advance_time(2)
+    if error is None:
+        send_answer(cluster, run, "n00", ERROR, is_pending=True)
+    cluster.advance_time(100)
+    cluster.send_report("n00")
+    node = get_node(cluster, "n00")
+    assert (node.state, node.owner, ERROR in node.reason) == ("quarantined", "pilot:a", True)
+    assert [warning for warning in cluster.view._iterate_warnings() if "n00" in warning and ERROR in warning]
+    cluster.agents["n00"].program_error = ""
+    cluster.advance_time(31)
+    assert get_node(cluster, "n00").state == "owned"
+    cluster.advance_time(30)
+    assert not cluster.scheduler.ledger.program_checks
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_fault_ends_by_its_expiry_or_a_resumption(is_resumed):
+    cluster = create_cluster(errors={0: ERROR})
+    submit_request(cluster, 6)
+    cluster.advance_time(1)
+    assert get_node(cluster, "n00").state == "quarantined"
+    if is_resumed:
+        cluster.scheduler.resume_nodes(NodeSelection(nodes=["n00"]), cluster.now_s)
+    cluster.advance_time(30 if is_resumed else cluster.config.policy.fault_exclusion_s)
+    assert get_node(cluster, "n00").state == "owned"
+
+
+@pytest.mark.parametrize(("unable_count", "expected_count"), [(4, 2), (20, 0)])
+def test_command_takes_few_nodes_out_of_service_and_none_if_many_lack_it(unable_count, expected_count):
+    cluster = create_cluster(40, 40, dict.fromkeys(range(0, 2 * unable_count, 2), ERROR))
+    submit_request(cluster, 15)
+    cluster.advance_time(1)
+    assert cluster.get_run("u").status == "granted"
+    assert not any(cluster.agents[name].program_error for name in list_reclaimed_names(cluster))
+    assert len(cluster.scheduler.ledger.quarantined_nodes) == expected_count
+
+
+@pytest.mark.parametrize("error", [ERROR, None])
+def test_request_that_needs_an_unable_node_is_refused_before_any_kill(error):
+    cluster = create_cluster(errors={7: error})
+    submit_request(cluster, 20)
+    cluster.advance_time(5)
+    request = cluster.get_run("u")
+    assert (request.status, request.secured_node_count, list_reclaimed_names(cluster)) == ("refused", 19, [])
+    assert error is None or f"on n07, {ERROR}" in request.reason
+
+
+def test_request_with_a_minimum_starts_at_once_on_the_able_nodes():
+    cluster = create_cluster(errors=dict.fromkeys(range(10), ERROR))
+    submit_request(cluster, 20, min_nodes=5)
+    cluster.advance_time(0)
+    assert cluster.get_run("u").nodes == list(cluster.agents)[10:]
+
+
+@pytest.mark.parametrize("busy_count", [0, 20])
+def test_new_leader_asks_again(busy_count):
+    cluster = create_cluster(busy_count=busy_count, errors=dict.fromkeys(range(20)))
+    submit_request(cluster, 6)
+    cluster.advance_time(0)
+    for name, agent in cluster.agents.items():
+        agent.program_error = ERROR if name == "n00" else ""
+    cluster.elect_leader()
+    cluster.advance_time(1)
+    assert cluster.get_run("u").status == "granted" and "n00" not in cluster.get_run("u").nodes
+
+
+@pytest.mark.parametrize("error", ["", ERROR])
+def test_dry_run_asks_a_sample(error):
+    cluster = create_cluster(errors=dict.fromkeys(range(20), error))
+    spec = UrgentSpec(id="u", nodes=1, command=COMMAND, deadline_s=5, walltime_s=60)
+    check = cluster.scheduler.check_program(spec, "user", cluster.now_s)
+    cluster.advance_time(0)
+    assert (check.is_decided, bool(check.rejection)) == (True, bool(error))

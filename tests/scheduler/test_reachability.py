@@ -34,7 +34,7 @@ def test_node_that_only_sends_is_not_granted_until_it_answers(fault, pilot_node_
     cluster = create_cluster(4, pilot_node_count)
     setattr(cluster.agents["n00"], fault, True)
     request_id = cluster.request_urgent(4, deadline_s=10)
-    for _ in range(30):
+    for _ in range(45):
         cluster.send_report("n00")
         cluster.advance_time(0.1)
     assert cluster.get_run(request_id).status == "pending"
@@ -129,10 +129,10 @@ def test_unreachable_victim_is_replaced_while_the_others_still_make_progress():
 def test_stalled_agent_whose_kernel_acknowledges_keeps_its_timeout():
     cluster = create_cluster(20, 20)
     cluster.publish_costs("a", {name: index for index, name in enumerate(cluster.agents)})
-    cluster.agents["n00"].is_muted = True
+    cluster.agents["n00"].is_muted_from_revoke = True
     request_id = cluster.request_urgent(10)
-    cluster.advance_time(0.45)
-    assert count_victims(cluster, request_id) == 10
+    cluster.advance_time(25)
+    assert (count_victims(cluster, request_id), cluster.scheduler.ledger.quarantined_nodes) == (10, {})
 
 
 def test_node_that_is_known_to_be_emptying_keeps_its_timeout_without_an_acknowledgement():
@@ -141,20 +141,20 @@ def test_node_that_is_known_to_be_emptying_keeps_its_timeout_without_an_acknowle
     cluster.agents["n00"].has_unkillable_process = True
     request_id = cluster.request_urgent(2)
     cut_off_nodes(cluster, ["n00"])
-    cluster.advance_time(1.4)
+    cluster.advance_time(1.65)
     assert count_victims(cluster, request_id) == 2
     cluster.advance_time(0.2)
     assert cluster.get_run(request_id).nodes == ["n01", "n02"]
 
 
-def test_isolated_leader_takes_no_substitutes():
+def test_isolated_leader_takes_no_victims():
     cluster = create_cluster(40, 40)
     cut_off_nodes(cluster, cluster.agents)
     request_id = cluster.request_urgent(12, deadline_s=5)
     cluster.advance_time(0.2)
     assert cluster.scheduler.ledger.isolation_check is not None
     cluster.advance_time(0.5)
-    assert count_victims(cluster, request_id) == 12
+    assert count_victims(cluster, request_id) == 0
 
 
 def test_leader_that_is_cut_off_after_the_proofs_checks_its_isolation():
@@ -203,9 +203,6 @@ def test_node_that_rejoins_near_the_deadline_replaces_its_slow_substitutes():
     assert cluster.get_run(request_id).nodes == ["n00", "n01"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a handoff takes a node that answers late for silent"
-)
 def test_live_nodes_that_answer_late_are_not_quarantined():
     cluster = create_cluster(40, 40)
     cluster.publish_costs("a", {name: index for index, name in enumerate(cluster.agents)})

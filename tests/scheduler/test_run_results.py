@@ -71,10 +71,18 @@ def test_released_request_is_granted_only_after_a_start(cluster, is_started, is_
     assert (shown.status, shown.ranks[0].state) == (expected_status, "killed")
 
 
-def test_request_with_one_started_rank_stays_granted_after_a_failover(cluster):
-    for name in list(cluster.agents)[1:]:
-        cluster.agents[name].is_muted_from_grant = True
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_request_is_granted_once_each_rank_has_started_or_lost_its_node(cluster, is_lost):
+    cluster.agents["n01"].is_muted_from_grant = True
     run_id, _ = cluster.start_run("urgent", 5)
+    cluster.advance_time(3)
+    assert cluster.get_run(run_id).status == "pending"
+    if is_lost:
+        cluster.agents["n01"].is_unreachable = True
+    else:
+        cluster.agents["n01"].is_muted = cluster.agents["n01"].is_muted_from_grant = False
+        cluster.connect_agent("n01")
+    cluster.advance_time(3)
     assert cluster.get_run(run_id).status == "granted"
     cluster.agents["n00"].is_muted = True
     cluster.elect_leader()

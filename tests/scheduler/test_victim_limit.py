@@ -64,9 +64,6 @@ def test_job_during_an_outage_empties_at_most_its_limit():
     assert 0 < count_revoked_nodes(cluster, epochs) <= 2 * 1 + 8
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a substitute is emptied although the first victim is in time"
-)
 @pytest.mark.parametrize(("fault", "duration_s"), [("has_unkillable_process", 13), ("is_unreachable", 0.2)])
 def test_victim_that_is_slow_but_in_time_gets_no_substitute(fault, duration_s):
     cluster = Cluster(8)

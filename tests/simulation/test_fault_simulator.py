@@ -33,7 +33,7 @@ def test_seeds_reach_every_kind_of_fault_and_work():
         *("loaned_nodes", "loan_extensions", "rescinded_nodes", "granted_runs", "refused_runs"),
         *("reclaimed_processes", "lost_processes", "succeeded_tasks", "failed_tasks", "cancelled_tasks"),
         "feasible_requests",
-        "workers",
+        *("workers", "failed_lookups"),
         *("extensions", "restarted_ranks", "supervised_kills"),
         *("world_ranks", "failed_worlds", "lost_worlds", "steps", "forbidden_steps", "refused_steps"),
         *("snapshots", "deleted_files"),

@@ -272,31 +272,38 @@ class RunMethods:
         spec = msgspec.structs.replace(spec, sent_cluster_time_s=reading.clock.convert_time(sent_at_s))
         wait_s = URGENT_LONG_POLL_S if on_progress else max(URGENT_LONG_POLL_S, timeout_s)
         delay_s = 0.0  # Of the latest response, beyond its long poll. A slow store delays the next as well.
-        while True:
-            polled_at_s = read_clock_s()
-            answer = await self._session.request(
-                "POST",
-                "/v1/urgent",
-                UrgentRequest,
-                spec,
-                query={
-                    "clock_id": reading.id,
-                    "check_program": None if check_program else "false",
-                },
-                wait_s=wait_s,
-                response_timeout_s=min(
-                    max(RESPONSE_TIMEOUT_S, timeout_s, RESPONSE_DELAY_FACTOR * delay_s),
-                    MAX_RESPONSE_TIMEOUT_S,
-                ),
-                deadline_s=deadline_s,
-                watches_leader=True,
-            )
-            if answer.status != "pending":
-                return answer
-            delay_s = read_clock_s() - polled_at_s - wait_s
-            if on_progress is not None:
-                on_progress(answer)
-            await self._session.sleep_until(min(polled_at_s + MIN_POLL_INTERVAL_S, deadline_s))
+        answer = None
+        try:
+            while True:
+                polled_at_s = read_clock_s()
+                answer = await self._session.request(
+                    "POST",
+                    "/v1/urgent",
+                    UrgentRequest,
+                    spec,
+                    query={
+                        "clock_id": reading.id,
+                        "check_program": None if check_program else "false",
+                    },
+                    wait_s=wait_s,
+                    response_timeout_s=min(
+                        max(RESPONSE_TIMEOUT_S, timeout_s, RESPONSE_DELAY_FACTOR * delay_s),
+                        MAX_RESPONSE_TIMEOUT_S,
+                    ),
+                    deadline_s=deadline_s,
+                    watches_leader=True,
+                )
+                if answer.status != "pending":
+                    return answer
+                delay_s = read_clock_s() - polled_at_s - wait_s
+                if on_progress is not None:
+                    on_progress(answer)
+                await self._session.sleep_until(min(polled_at_s + MIN_POLL_INTERVAL_S, deadline_s))
+        except UnavailableError:
+            if answer is None or not answer.nodes:
+                raise
+            reason = "its nodes were committed, but not all have confirmed the start of the command in time"
+            return msgspec.structs.replace(answer, status="unavailable", reason=reason)
 
     async def _stop_run(self, path: str, action: str, run_type: type[RunT]) -> RunT:
         run = await self._session.request("POST", f"{path}/{action}", run_type, is_ordered=True)

@@ -31,6 +31,7 @@ from nodelease.protocol.message import ClockWitness, Command, LeaderAnnouncement
 AgentState = Literal["clean", "owned", "ended", "draining", "faulty"]
 EndReason = Literal["lease_expired", "end_time", "start_missed", "containment_lost"]
 MAX_GPU_DEVICES_LENGTH = 4096  # 8 GPUs with 7 MIG instances each need 2,300.
+MAX_QUERY_LENGTH = 2**15  # The characters of the paths in a `ProgramQuery`.
 
 
 class Holder(Part, frozen=True):
@@ -230,6 +231,7 @@ class ProgramQuery(Part, frozen=True):
     program: str
     working_directory: str
     search_path: str | None  # The command's PATH, if it has one.
+    library_path: str | None = None  # Its LD_LIBRARY_PATH. With None, no shared library is looked up.
 
 
 class Probe(Message):
@@ -251,7 +253,8 @@ class ProbeUnacknowledged(Message):
 class ProgramAnswer(Message):
     query_id: int
     error: str  # Why the program cannot start; empty if it can.
+    is_pending: bool = False  # The lookup blocks. Another answer follows if it ever ends.
 
 
-AgentToScheduler = AgentHello | NodeReport | ProbeUnacknowledged
+AgentToScheduler = AgentHello | NodeReport | ProbeUnacknowledged | ProgramAnswer
 SchedulerToAgent = LeaderAnnouncement | Grant | Revoke | RenewNode | Probe

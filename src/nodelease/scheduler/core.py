@@ -10,7 +10,14 @@ from nodelease.protocol.allocation import Accept, PilotHello, PilotToScheduler, 
 from nodelease.protocol.errors import ForbiddenError, NotFoundError
 from nodelease.protocol.identifiers import OwnerKind
 from nodelease.protocol.message import LeaderAnnouncement, Message
-from nodelease.protocol.node import AgentHello, AgentToScheduler, NodeReport, ProbeUnacknowledged
+from nodelease.protocol.node import (
+    AgentHello,
+    AgentToScheduler,
+    NodeReport,
+    Probe,
+    ProbeUnacknowledged,
+    ProgramAnswer,
+)
 from nodelease.protocol.pool import PoolReport
 from nodelease.protocol.resources import (
     JobSpec,
@@ -24,9 +31,9 @@ from nodelease.protocol.resources import (
     UrgentSpec,
 )
 from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
-from nodelease.scheduler import drains, handoff, isolation, nodes
+from nodelease.scheduler import drains, handoff, isolation, nodes, program_checks
 from nodelease.scheduler.batch_pool import pool, transfers
-from nodelease.scheduler.entities import Node, Pilot, Run, Seal, ServiceHost
+from nodelease.scheduler.entities import Node, Pilot, ProgramCheck, Run, Seal, ServiceHost
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.node_index import NodeIndex
 from nodelease.scheduler.outbox import Outbox, PeerRole
@@ -72,6 +79,18 @@ class Output:
     fenced_pilots: list[PilotProcess]  # Each gets `PilotFenced`.
     changed_topics: list[str]  # Owners, and `EVENTS_TOPIC`.
 
+    def take_probes(self) -> "Output | None":
+        """Remove the probes that precede all other messages to their agents. They wait for no commit."""
+        probes, others, names = [], [], set[tuple[PeerRole, str]]()
+        for item in self.messages:
+            if type(item[2]) is Probe and item[:2] not in names:
+                probes.append(item)
+            else:
+                others.append(item)
+                names.add(item[:2])
+        self.messages = others
+        return Output([], [], probes, [], []) if probes else None
+
 
 class Scheduler:
     """One leader's term. After any call, and at `get_next_step_time`, the caller runs `run_step`."""
@@ -98,6 +117,10 @@ class Scheduler:
         runs.recover_runs(ledger)
         if is_restored:
             run_ends.end_restored_demands(ledger)
+        for run in ledger.open_runs.values():
+            program_checks.start_run_check(ledger, run)
+            if run.record.urgent and run.starting_rank_count:
+                isolation.watch_start(ledger, run)
         handoff.recover_handoffs(ledger)
         recover_notices(ledger)
         reservations.recover_reservations(ledger)
@@ -125,6 +148,8 @@ class Scheduler:
     def run_step(self, now_s: float) -> Output:
         ledger = self._set_time(now_s)
         ledger.timers.fire_due_timers(ledger.now_s)
+        for run in ledger.outbox.restarted_runs:
+            program_checks.start_run_check(ledger, run)
         handoff.detect_silent_nodes(ledger)
         self._planner.run_due_plan()
         handoff.set_handoff_timer(ledger)
@@ -158,6 +183,8 @@ class Scheduler:
             ledger.send("agent", name, LeaderAnnouncement(ledger.term))
         elif isinstance(message, ProbeUnacknowledged):
             isolation.handle_unacknowledged_probe(ledger, ledger.nodes[name], message.nonce)
+        elif isinstance(message, ProgramAnswer):
+            program_checks.apply_answer(ledger, ledger.nodes[name], message)
         elif message.term in (None, ledger.term):  # An earlier one may be from an agent that has a successor.
             nodes.apply_report(ledger, ledger.nodes[name], message)
 
@@ -243,10 +270,13 @@ class Scheduler:
         now_s: float,
         clock_id: int | None = None,
         secret: bytes = b"",
+        *,
+        check_program: bool = False,
     ) -> Run:
         """`clock_id` is that of `spec.sent_cluster_time_s`. The default is the present one.
 
         `secret` is 16 to 64 random bytes, here and for a job. A run without one accepts no steps.
+        With `check_program`, the caller answers no client before the run's `program_check` is decided.
         """
         ledger = self._set_time(now_s)
         run = submissions.create_urgent_run(ledger, spec, principal.user, clock_id, secret)
@@ -258,6 +288,11 @@ class Scheduler:
             self._record_rejection(run, error)
             raise
         submissions.add_run(ledger, run)
+        if check_program and run.record.urgent:
+            run.record.urgent.checks_program = True
+            program_checks.start_run_check(ledger, run)
+            if run.program_check:
+                run.program_check.is_first_call_waiting = True
         transfers.set_transfer_timer(ledger, run)
         ledger.request_stream.record_request(ledger.now_s)
         if (stream_end_s := ledger.request_stream.end_time_s) > ledger.now_s:
@@ -272,6 +307,11 @@ class Scheduler:
         if len(times_s) < MAX_USER_REJECTION_COUNT:
             times_s.append(ledger.now_s)
             ledger.record_event("rejected", run.owner, detail=str(error), user=run.record.user)
+
+    def check_program(self, spec: UrgentSpec, user: str, now_s: float) -> ProgramCheck | None:
+        """Start the check of a dry run's command. Its `topic` changes when it is decided."""
+        submissions.validate_urgent_spec(spec)
+        return program_checks.start_check(self._set_time(now_s), spec, user, None)
 
     def estimate_urgent(self, spec: UrgentSpec, user: str, now_s: float) -> UrgentEstimate:
         ledger = self._set_time(now_s)

@@ -6,8 +6,8 @@ from dataclasses import dataclass, field
 from nodelease.protocol.allocation import NodeCost, OfferKind
 from nodelease.protocol.clock import PeerClock
 from nodelease.protocol.identifiers import format_owner
-from nodelease.protocol.node import NodeDescription, NodeReport, NodeSize
-from nodelease.protocol.resources import Work
+from nodelease.protocol.node import NodeDescription, NodeReport, NodeSize, ProgramQuery
+from nodelease.protocol.resources import UrgentSpec, Work
 from nodelease.protocol.service_host import PilotProcess
 from nodelease.scheduler.ownership.states import (
     DISCONNECTED,
@@ -32,6 +32,7 @@ class Node:
     may_rejoin: bool = False  # Its quarantine is younger than `REJOIN_WAIT_S`.
     drain: Drain | None = None
     preferred_pilot: str | None = None  # The pilot that lost it, to which it is offered first.
+    start_fault: Quarantine | None = None  # It replaces no other quarantine, and outlasts each.
     # What the plan has decided:
     demand_id: str | None = None  # Of the handoff that has the node.
     offer: "OpenOffer | None" = None
@@ -42,6 +43,7 @@ class Node:
     new_description: NodeDescription | None = None  # Of the latest hello, until it replaces `description`.
     last_report_time_s: float = -math.inf
     question_time_s: float = -math.inf  # When a handoff last began to await its report.
+    test_time_s: float = -math.inf  # Of the latest `isolation.probe_reachability`.
     answered_time_s: float = -math.inf  # When the leader sent the latest message that the agent has answered.
     clock: PeerClock = field(default_factory=PeerClock)
     sent_version: tuple[int, int] | None = None  # The (epoch, version) that the agent was sent.
@@ -149,8 +151,10 @@ class Run:
     syncing_ranks: dict[str, int] = field(default_factory=dict)  # Stopped ranks whose logs are awaited.
     unconfirmed_names: set[str] = field(default_factory=set)  # Of the nodes that lack the latest extension.
     starting_rank_count: int = 0
+    start_delay_s: float = 0.0  # The longest that is reported, until it has moved the end time.
     node_list: str = ""
     probe_time_s: float | None = None  # When its refusal began to wait for the nodes that it counts.
+    program_check: "ProgramCheck | None" = None  # Of its latest time as a demand.
 
     @property
     def deadline_time_s(self) -> float:
@@ -168,6 +172,32 @@ class Run:
     @property
     def transfer(self) -> TransferRecord | None:
         return self.record.urgent.transfer if self.record.urgent else None
+
+
+@dataclass(slots=True, eq=False)
+class ProgramCheck:
+    """What the nodes have answered about one command. `program_checks.py` has the rules."""
+
+    query: ProgramQuery
+    spec: UrgentSpec
+    run: Run | None  # None for a dry run.
+    question_times_s: dict[Node, float] = field(default_factory=dict)
+    able_nodes: set[Node] = field(default_factory=set)
+    errors: dict[Node, str] = field(default_factory=dict)
+    hung_nodes: dict[Node, str] = field(default_factory=dict)  # Their lookup blocks, and may yet succeed.
+    faulty_nodes: dict[Node, Quarantine] = field(default_factory=dict)  # It has taken them out of service.
+    has_sample: bool = False
+    is_first_call_waiting: bool = False  # The call that has submitted `run` is not answered before the next.
+    is_decided: bool = False
+    rejection: str | None = None  # The error for that call, or for the dry run.
+
+    @property
+    def topic(self) -> str:
+        return self.run.owner if self.run else f"program_check/{self.query.id}"
+
+    def describe_error(self) -> str:
+        name, error = min((node.name, error) for node, error in (self.errors or self.hung_nodes).items())
+        return f"on {name}, {error}"
 
 
 @dataclass(slots=True, eq=False)

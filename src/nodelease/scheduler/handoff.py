@@ -1,14 +1,15 @@
 """A handoff from its assignment to its commit: proofs, silent nodes, and pilots' counter-proposals.
 
-A node that answers is never taken for dead, however long it needs to empty. The plan gives it a substitute
-only when the deadline is at risk.
+An urgent request has short timeouts while they cost no work: a node whose first answer is overdue
+keeps its tasks, and another is asked. A confirmed node is replaced only on TCP's evidence, or when the
+deadline is at risk.
 """
 
 import math
+import statistics
 
 from nodelease.protocol.allocation import Propose
 from nodelease.protocol.host_lists import get_sort_key
-from nodelease.protocol.node import NodeReport, Probe
 from nodelease.scheduler import isolation
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.handoff_state import Handoff
@@ -16,10 +17,10 @@ from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.pilots import start_pilot
 from nodelease.scheduler.owners.refusals import refuse_request, refuse_requests
 from nodelease.scheduler.owners.runs import commit_transfer, start_run
-from nodelease.scheduler.ownership.states import Owned, Reclaiming
+from nodelease.scheduler.ownership.states import Fenced, Owned, Reclaiming
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.results import Plan, Scope
-from nodelease.scheduler.reconcile import HANDOFF_KINDS, close_handoff, swap_victim
+from nodelease.scheduler.reconcile import HANDOFF_KINDS, close_handoff, reclaim_victims, swap_victim
 
 # Silence is not overload if this many nodes are clean for each silent one. A live agent answers within a
 # third of the stall timeout, and a second third covers a retransmission.
@@ -29,42 +30,64 @@ ANSWER_TIMEOUT_FRACTION = 2 / 3
 # the handoff, as do its ordinary duration and the cost of the probes.
 MIN_PROOF_AGE_S, PROOF_AGE_PER_NODE_S, MAX_PROOF_AGE_S = 0.1, 0.001, 1.0
 PROBE_INTERVAL_FRACTION = 0.25  # Of a handoff's age or of its remaining time, whichever is less.
+# The timeouts of a first answer, as fractions of `substitution_timeout_s`. The long one applies if a victim
+# would replace an idle node, and if so many are silent that the cause is probably overload.
+SHORT_ANSWER_FRACTION, LONG_ANSWER_FRACTION = 1 / 75, 1 / 3
+FEW_NODES_COUNT = 8
+ANSWER_BACKOFF_FRACTION = 0.25  # The timeout is at least this part of the search so far.
 
 
 def recover_handoffs(ledger: Ledger) -> None:
     """No proof from before the election counts. A handoff's nodes have its stall timeout to report."""
     for demand_id, handoff in ledger.handoffs.items():
-        for node in handoff.nodes.values() if demand_id in ledger.owners else ():
+        run = ledger.open_runs.get(demand_id)
+        check = handoff.program_check = run.program_check if run else None
+        is_checked = bool(run and run.record.urgent and run.record.urgent.reclaimed_node_counts)
+        for node in list(handoff.nodes.values()) if demand_id in ledger.owners else ():
+            if isinstance(node.state, Owned) or (check and not is_checked):  # The next plan asks again.
+                handoff.remove_node(node)
+                continue
+            if check:
+                check.able_nodes.add(node)
             ledger.set_quarantine(node, None)
+            handoff.unconfirmed_nodes.add(node)
             handoff.await_report(node, ledger.step, ledger.now_s)
 
 
-def apply_report(ledger: Ledger, node: Node, report: NodeReport, *, has_progress: bool) -> None:
-    """Apply the report of a node that has a `demand_id`.
+def apply_answer(ledger: Ledger, node: Node, *, has_progress: bool) -> None:
+    """Apply the latest report, or the successful `ProgramAnswer`, of a node that has a `demand_id`.
 
     `has_progress` says that the report changes the node's proof or its estimate. The answer to a plan's own
     probe causes no further plan otherwise, or two plans could replace each other without pause.
     """
     handoff, name = ledger.handoffs[node.demand_id or ""], node.name
-    if not node.is_usable or report.epoch < node.state.epoch or name in handoff.ready:
+    if not node.is_usable or name in handoff.ready:
         return
     if node.answered_time_s < node.question_time_s:  # A heartbeat does not show that a Grant would arrive.
         return
     ledger.outbox.has_handoff_report = True
-    is_answer = handoff.awaited.pop(name, None) is not None
-    if is_answer or node.is_clean:
-        handoff.progress_time_s = ledger.now_s
-    if node.is_clean:
+    if is_first := node in handoff.unconfirmed_nodes and handoff.is_able(node):
+        if node in handoff.new_nodes and handoff.program_check is None:
+            ledger.round_trips_s.append(ledger.now_s - node.question_time_s)
+        handoff.unconfirmed_nodes.remove(node)
+        handoff.new_nodes.discard(node)
+        handoff.overdue_times_s.pop(node, None)
+    is_current = node.report is not None and node.report.epoch >= node.state.epoch
+    is_answer = is_current and node not in handoff.new_nodes and handoff.awaited.pop(name, None) is not None
+    if node.is_clean and node not in handoff.unconfirmed_nodes and handoff.is_able(node):
         handoff.ready[name] = node
+    if is_first or is_answer or name in handoff.ready:
+        handoff.progress_time_s = ledger.now_s
     demand = handoff.assignment.demand if handoff.assignment else None
+    may_reclaim = is_first and bool(handoff.deferred_victims) and not handoff.new_nodes
     if demand is None or demand.kind not in HANDOFF_KINDS:
         if node.is_clean:
             ledger.request_plan()
-    elif handoff.is_complete and demand.kind == "urgent":
+    elif (handoff.is_complete or may_reclaim) and demand.kind == "urgent":
         ledger.outbox.has_complete_handoff = True
     elif (
         handoff.is_complete
-        or (is_answer and handoff.has_deferred_victims)
+        or may_reclaim
         or (has_progress and demand.same_label and node.is_clean)
         or (has_progress and node.expected_empty_time_s > demand.cutoff_time_s)
     ):
@@ -81,36 +104,80 @@ def detect_silent_nodes(ledger: Ledger) -> None:
         if handoff.report_request_step >= ledger.step - 1:
             # The question was just sent, or is not sent yet: the time of a commit is not the node's delay.
             handoff.progress_time_s = handoff.report_request_time_s = now_s
-        elif handoff.awaited and now_s >= _compute_stall_time(handoff):
-            _quarantine_awaited_nodes(ledger, handoff)
+        elif handoff.awaited and now_s >= _compute_stall_time(ledger, handoff):
+            if _has_new_nodes(handoff):
+                _skip_new_nodes(ledger, handoff)
+            else:
+                _handle_stall(ledger, handoff)
         elif handoff.awaited and now_s >= isolation.compute_test_time(ledger, handoff):
             isolation.probe_awaited_nodes(ledger, handoff)
         elif not handoff.awaited and now_s >= _compute_probe_time(ledger, handoff):
             handoff.report_request_time_s = now_s
-            _probe_nodes(ledger, handoff, _list_unconfirmed_nodes(ledger, handoff))
+            _probe_nodes(ledger, handoff, _list_unproven_nodes(ledger, handoff))
 
 
 def set_handoff_timer(ledger: Ledger) -> None:
     times_s = (
         ledger.now_s
         if handoff.report_request_step == ledger.step
-        else min(_compute_stall_time(handoff), isolation.compute_test_time(ledger, handoff))
+        else min(_compute_stall_time(ledger, handoff), isolation.compute_test_time(ledger, handoff))
         if handoff.awaited
         else _compute_probe_time(ledger, handoff)
         for handoff in _list_committing_handoffs(ledger)
     )
-    if (time_s := min(times_s, default=math.inf)) < math.inf:
-        ledger.timers.set("handoffs", time_s, lambda: None)
+    time_s, set_time_s = min(times_s, default=math.inf), ledger.now_s
+
+    def record_delay() -> None:
+        if time_s > max(set_time_s, ledger.backlog_end_time_s):
+            ledger.backlog_end_time_s = 2 * ledger.now_s - time_s
+
+    if time_s < math.inf:
+        ledger.timers.set("handoffs", time_s, record_delay)
 
 
-def _compute_stall_time(handoff: Handoff) -> float:
-    """Return when the nodes that have not answered are quarantined."""
-    if READY_NODES_PER_SILENT_NODE * len(handoff.awaited) <= len(handoff.ready):
-        return max(
+def _has_new_nodes(handoff: Handoff) -> bool:
+    """A queue entry skips none. It has time, so it waits for the cheapest victims."""
+    return bool(handoff.new_nodes) and handoff.cutoff_time_s < math.inf
+
+
+def _compute_stall_time(ledger: Ledger, handoff: Handoff) -> float:
+    """Return when the nodes that have not answered are silent.
+
+    That is never before twice the present round trip, and a leader that is late first reads its backlog.
+    """
+    if _has_new_nodes(handoff):
+        time_s = handoff.progress_time_s + _compute_answer_timeout(ledger, handoff)
+    elif READY_NODES_PER_SILENT_NODE * len(handoff.awaited) <= len(handoff.ready):
+        time_s = max(
             handoff.report_request_time_s + ANSWER_TIMEOUT_FRACTION * handoff.stall_timeout_s,
             handoff.progress_time_s + (1 - ANSWER_TIMEOUT_FRACTION) * handoff.stall_timeout_s,
         )
-    return handoff.progress_time_s + handoff.stall_timeout_s
+    else:
+        time_s = handoff.progress_time_s + handoff.stall_timeout_s
+    max_delay_s = (handoff.cutoff_time_s - handoff.report_request_time_s) / 4
+    delay_s = min(2 * statistics.median(ledger.round_trips_s), max_delay_s)
+    return max(time_s, handoff.report_request_time_s + delay_s, ledger.backlog_end_time_s)
+
+
+def _compute_answer_timeout(ledger: Ledger, handoff: Handoff) -> float:
+    nodes, max_timeout_s = handoff.new_nodes, ledger.timeouts.substitution_timeout_s
+    are_few = len(nodes) <= max(FEW_NODES_COUNT, len(handoff.nodes) // READY_NODES_PER_SILENT_NODE)
+    is_short = are_few and all(node in handoff.deferred_victims for node in nodes)
+    timeout_s = max(
+        (SHORT_ANSWER_FRACTION if is_short else LONG_ANSWER_FRACTION) * max_timeout_s,
+        ANSWER_BACKOFF_FRACTION * (handoff.report_request_time_s - handoff.first_question_time_s),
+    )
+    remaining_s = handoff.cutoff_time_s - handoff.first_question_time_s
+    return min(timeout_s, max_timeout_s, max(remaining_s / 4, SHORT_ANSWER_FRACTION * max_timeout_s))
+
+
+def _skip_new_nodes(ledger: Ledger, handoff: Handoff) -> None:
+    """Have the plan take other nodes if there are any. Only TCP's evidence quarantines these."""
+    nodes = sorted(handoff.new_nodes, key=lambda node: node.name)
+    handoff.overdue_times_s.update(dict.fromkeys(nodes, ledger.now_s))
+    handoff.new_nodes.clear()
+    isolation.probe_reachability(ledger, nodes)
+    ledger.request_plan(due_scope=Scope.URGENT)
 
 
 def _compute_probe_time(ledger: Ledger, handoff: Handoff) -> float:
@@ -122,34 +189,55 @@ def _compute_probe_time(ledger: Ledger, handoff: Handoff) -> float:
     return last_time_s + max(handoff.stall_timeout_s, PROBE_INTERVAL_FRACTION * min(age_s, remaining_s))
 
 
-def _list_unconfirmed_nodes(ledger: Ledger, handoff: Handoff) -> list[Node]:
-    """Return the nodes that are being emptied, and the clean ones if they can answer before the cutoff."""
-    cutoff_time_s = handoff.assignment.demand.cutoff_time_s if handoff.assignment else math.inf
-    has_time = ledger.now_s + handoff.stall_timeout_s < cutoff_time_s
+def _list_unproven_nodes(ledger: Ledger, handoff: Handoff) -> list[Node]:
+    """Return the unconfirmed and the emptying nodes, and the clean ones if they can answer in time."""
+    has_time = ledger.now_s + handoff.stall_timeout_s < handoff.cutoff_time_s
     return [
         node
         for node in handoff.nodes.values()
-        if (has_time if node.is_clean else node.end_time_s <= ledger.now_s)
+        if node in handoff.unconfirmed_nodes
+        or (has_time if node.is_clean else node.end_time_s <= ledger.now_s)
     ]
 
 
 def _probe_nodes(ledger: Ledger, handoff: Handoff, nodes: list[Node]) -> None:
     for node in nodes:
         handoff.await_report(node, ledger.step, ledger.now_s)
-        ledger.send("agent", node.name, Probe(nonce=ledger.now_s))
+        ledger.send_probe(node)
+        if not handoff.is_able(node):
+            ledger.send_probe(node, handoff.program_check)
         if not node.is_clean:  # The release of its memory can occupy every core, and delay even TCP.
             del handoff.untested_nodes[node.name]
 
 
-def _quarantine_awaited_nodes(ledger: Ledger, handoff: Handoff) -> None:
-    nodes = list(handoff.awaited.values())
-    if len(nodes) > len(handoff.nodes) - len(nodes):
-        # Most nodes are late, so the cause may be overload, which more victims would only add to.
-        handoff.stall_timeout_s *= 2
-    isolation.quarantine_silent_nodes(ledger, nodes, handoff.demand_id)
-    handoff.awaited.clear()
+def _handle_stall(ledger: Ledger, handoff: Handoff) -> None:
+    """Quarantine the awaited nodes, apart from those for which an urgent request waits longer.
+
+    `lateness.py` has the rule for a node that is being emptied. Another has half of the time to the cutoff,
+    unless it is unconfirmed and optional.
+    """
+    is_urgent, now_s = handoff.cutoff_time_s < math.inf, ledger.now_s
+    min_count = handoff.assignment.demand.min_node_count if handoff.assignment else 0
+    silent_nodes, slow_nodes = list[Node](), list[Node]()
+    for node in handoff.awaited.values():
+        has_time = now_s + handoff.stall_timeout_s < (node.question_time_s + handoff.cutoff_time_s) / 2
+        if node in handoff.unconfirmed_nodes:
+            is_slow = has_time and len(handoff.nodes) - len(handoff.unconfirmed_nodes) < min_count
+        else:
+            is_slow = has_time or isinstance(node.state, Fenced)
+        (slow_nodes if is_urgent and is_slow else silent_nodes).append(node)
     if handoff.progress_time_s <= handoff.report_request_time_s:
         isolation.start_isolation_check(ledger)
+    if slow_nodes:
+        isolation.probe_reachability(ledger, slow_nodes, is_conditional=True)
+        handoff.progress_time_s = handoff.report_request_time_s = now_s
+    if 2 * len(silent_nodes) > len(handoff.nodes):
+        # Most nodes are late, so the cause may be overload, which more victims would only add to.
+        handoff.stall_timeout_s *= 2
+    if silent_nodes:
+        isolation.quarantine_silent_nodes(ledger, silent_nodes, handoff.demand_id)
+        for node in silent_nodes:
+            handoff.awaited.pop(node.name, None)
 
 
 def apply_proposal(ledger: Ledger, pilot: Pilot, proposal: Propose) -> None:
@@ -186,7 +274,8 @@ def finish_handoffs(ledger: Ledger, plan: Plan) -> None:
             if is_in_time and assignment.commit_node_count and len(handoff.ready) >= demand.min_node_count:
                 _commit_handoff(ledger, handoff, demand)
             else:
-                secured_count = len(handoff.ready) if is_in_time else 0
+                spared_count = min(handoff.spared_count, demand.min_node_count - 1)
+                secured_count = (len(handoff.ready) or spared_count) if is_in_time else 0
                 close_handoff(ledger, handoff)
                 refuse_request(ledger, run, secured_count)
         elif handoff.is_complete:
@@ -196,6 +285,32 @@ def finish_handoffs(ledger: Ledger, plan: Plan) -> None:
 def _commit_or_defer_handoff(ledger: Ledger, handoff: Handoff, demand: Demand) -> None:
     if not _reprobe_nodes(ledger, handoff, demand):
         _commit_handoff(ledger, handoff, demand)
+
+
+def reclaim_confirmed_victims(ledger: Ledger) -> bool:
+    """Reclaim by the latest plan, which must still be valid. Return False if a new plan must do it.
+
+    A notice period counts from the signal, so a late signal moves the kill time.
+    """
+    handoffs = [
+        (handoff, handoff.assignment)
+        for handoff in ledger.handoffs.values()
+        if handoff.deferred_victims and not handoff.new_nodes and handoff.cutoff_time_s < math.inf
+    ]
+    for handoff, assignment in handoffs:
+        has_late_signal = any(
+            (pilot := ledger.get_pilot_of(node)) and 0 < time_s - ledger.now_s < pilot.record.spec.notice_s
+            for node, time_s in handoff.deferred_victims.items()
+        )
+        if (
+            assignment is None
+            or assignment.kill_times_s.keys() != set(handoff.nodes.values())
+            or ledger.now_s >= assignment.demand.last_reclaim_time_s
+            or has_late_signal
+        ):
+            return False
+        reclaim_victims(ledger, Plan(Scope.URGENT, assignment.partition), handoff, assignment)
+    return True
 
 
 def commit_urgent_handoffs(ledger: Ledger) -> None:

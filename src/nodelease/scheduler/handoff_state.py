@@ -1,9 +1,10 @@
 """What the leader knows of one handoff: the plan's assignment, and which of its nodes have answered."""
 
 import math
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
-from nodelease.scheduler.entities import Node
+from nodelease.scheduler.entities import Node, ProgramCheck
 from nodelease.scheduler.planning.results import Assignment
 
 MESSAGE_DURATION_PER_NODE_S = 200e-6
@@ -21,9 +22,17 @@ class Handoff:
     awaited: dict[str, Node] = field(default_factory=dict)  # Its report is outstanding.
     ready: dict[str, Node] = field(default_factory=dict)  # It is clean.
     unprobed_nodes: list[Node] = field(default_factory=list)  # New ones, until the end of the reconciliation.
-    failed_nodes: set[Node] = field(default_factory=set)  # Those that it has lost without a drain.
-    fenced_count: int = 0  # The victims that this leader has fenced for it.
-    has_deferred_victims: bool = False  # Their kill time has come, and they are fenced only after an answer.
+    failed_nodes: set[Node] = field(default_factory=set)  # The confirmed ones, lost without a drain.
+    program_check: ProgramCheck | None = None
+    # These have yet to answer that they are alive and can run the command. None is reclaimed or `ready`.
+    unconfirmed_nodes: set[Node] = field(default_factory=set)
+    new_nodes: set[Node] = field(default_factory=set)  # A part of those, which a timeout makes overdue.
+    overdue_times_s: dict[Node, float] = field(default_factory=dict)  # They stay after they have left it.
+    # With their kill times, the victims that wait for the answers. The pilot knows nothing of an `Owned` one.
+    deferred_victims: dict[Node, float] = field(default_factory=dict)
+    deferred_waste_slot_s: float = 0.0
+    spared_count: int = 0  # The most confirmed nodes that it has had while they did not suffice.
+    first_question_time_s: float = -math.inf  # Of the search for nodes that answer.
     progress_time_s: float = -math.inf
     report_request_step: int = -1  # The step whose output carries the latest question.
     report_request_time_s: float = -math.inf  # When that output was sent.
@@ -43,6 +52,11 @@ class Handoff:
         )
 
     @property
+    def cutoff_time_s(self) -> float:
+        """It is finite only for an urgent request."""
+        return self.assignment.demand.cutoff_time_s if self.assignment else math.inf
+
+    @property
     def message_duration_s(self) -> float:
         """About how long the leader itself needs to question each node and to read the answers."""
         return min(MESSAGE_DURATION_PER_NODE_S * len(self.nodes), MAX_MESSAGE_DURATION_S)
@@ -51,8 +65,27 @@ class Handoff:
     def failure_count(self) -> int:
         return len(self.failed_nodes)
 
+    def is_able(self, node: Node) -> bool:
+        return self.program_check is None or node in self.program_check.able_nodes
+
+    def has_late_answer(self, node: Node) -> bool:
+        return self.is_able(node) and node.answered_time_s >= self.overdue_times_s.get(node, math.inf)
+
+    def list_overdue_nodes(self) -> list[Node]:
+        """Return the nodes that the plan takes only if it has no others."""
+        return [
+            node
+            for node in self.overdue_times_s
+            if not self.has_late_answer(node) and node not in self.unable_nodes
+        ]
+
+    @property
+    def unable_nodes(self) -> Collection[Node]:
+        """The nodes that cannot run the command, which the plan never takes."""
+        return self.program_check.errors if self.program_check else ()
+
     def withhold_node(self, node: Node) -> None:
-        if node.drain is None:
+        if node.drain is None and node not in self.unconfirmed_nodes:
             self.failed_nodes.add(node)
         self.awaited.pop(node.name, None)
         self.ready.pop(node.name, None)
@@ -66,6 +99,10 @@ class Handoff:
     def remove_node(self, node: Node) -> None:
         node.demand_id = None
         del self.nodes[node.name]
+        self.unconfirmed_nodes.discard(node)
+        self.new_nodes.discard(node)
+        if self.deferred_victims.pop(node, None) is not None:
+            self.deferred_waste_slot_s *= len(self.deferred_victims) / (len(self.deferred_victims) + 1)
         self.awaited.pop(node.name, None)
         self.ready.pop(node.name, None)
 

@@ -13,6 +13,7 @@ from nodelease.protocol.node import Probe
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.handoff_state import Handoff, IsolationCheck
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.supervision import excuse_starting_ranks
 from nodelease.scheduler.ownership.states import SILENT
 from nodelease.scheduler.planning.results import Scope
 
@@ -71,22 +72,46 @@ def probe_awaited_nodes(ledger: Ledger, handoff: Handoff) -> None:
         ledger.send("agent", name, probe)
 
 
-def watch_start(ledger: Ledger, run: Run) -> None:
-    """If the leader is cut off after the proofs, a successor must send the Grants in time."""
+def probe_reachability(ledger: Ledger, nodes: list[Node], *, is_conditional: bool = False) -> None:
+    """Quarantine those of `nodes` whose kernel does not acknowledge a probe.
+
+    With `is_conditional`, a node that has acknowledged all earlier messages is sent nothing.
+    """
+    timeout_s = ledger.timeouts.substitution_timeout_s
+    fraction = SAMPLE_ACK_TIMEOUT_FRACTION if is_conditional else ACK_TIMEOUT_FRACTION
+    probe = Probe(None, ledger.now_s, fraction * timeout_s, is_conditional)
+    for node in nodes[:MAX_EARLY_TEST_NODE_COUNT]:
+        node.test_time_s = ledger.now_s
+        ledger.send("agent", node.name, probe)
+
+
+def watch_start(ledger: Ledger, run: Run, delay_s: float = 0.0) -> None:
+    """Test the nodes whose ranks have not started. A lost one does not delay the answer to the request.
+
+    If the leader is cut off after the proofs, a successor must send the Grants in time.
+    """
+    record, timeout_s = run.record, START_TIMEOUT_FRACTION * ledger.timeouts.substitution_timeout_s
 
     def check_start() -> None:
-        if run.starting_rank_count and run.record.state == "running":
-            start_isolation_check(ledger)
+        if not run.starting_rank_count or not record.urgent or ledger.now_s >= run.deadline_time_s:
+            return
+        nodes = [run.nodes[name] for name, i in run.ranks.items() if record.rank_states[i] == "starting"]
+        if reachable_nodes := [node for node in nodes if node.quarantine is None]:
+            probe_reachability(ledger, reachable_nodes, is_conditional=True)
+            if not delay_s:
+                start_isolation_check(ledger)
+        elif not ledger.is_recovering:
+            excuse_starting_ranks(ledger, run)
+        watch_start(ledger, run, min(delay_s + timeout_s / 4, ledger.timeouts.heartbeat_interval_s))
 
-    timeout_s = START_TIMEOUT_FRACTION * ledger.timeouts.substitution_timeout_s
-    ledger.timers.set(f"start/{run.owner}", ledger.now_s + timeout_s, check_start)
+    ledger.timers.set(f"start/{run.owner}", ledger.now_s + max(delay_s, timeout_s), check_start)
 
 
 def handle_unacknowledged_probe(ledger: Ledger, node: Node, nonce: float) -> None:
     check = ledger.isolation_check
     if node.answered_time_s >= nonce:
         return
-    if _is_awaited(ledger, node):
+    if _is_suspect(ledger, node, nonce):
         check = start_isolation_check(ledger)
         check.suspects[node] = nonce
     if check and node in check.sample and nonce == check.probe_time_s:
@@ -132,7 +157,10 @@ def quarantine_silent_nodes(ledger: Ledger, nodes: list[Node], demand_id: str | 
     ledger.record_event("quarantined", demand_id, nodes, detail=SILENT.reason)
 
 
-def _is_awaited(ledger: Ledger, node: Node) -> bool:
+def _is_suspect(ledger: Ledger, node: Node, nonce: float) -> bool:
+    """Return whether the unacknowledged probe with `nonce` was not only one of a sample."""
+    if nonce <= node.test_time_s:
+        return node.quarantine is None and ledger.nodes.get(node.name) is node
     return node.demand_id is not None and node.name in ledger.handoffs[node.demand_id].awaited
 
 
@@ -154,7 +182,7 @@ def _end_check(ledger: Ledger, check: IsolationCheck) -> None:
     ledger.timers.cancel(TIMER_KEY)
     nodes_by_demand: dict[str | None, list[Node]] = {}
     for node, nonce in check.suspects.items():
-        if node.answered_time_s < nonce and _is_awaited(ledger, node):
+        if node.answered_time_s < nonce and _is_suspect(ledger, node, nonce):
             nodes_by_demand.setdefault(node.demand_id, []).append(node)
     for demand_id, nodes in nodes_by_demand.items():
         quarantine_silent_nodes(ledger, nodes, demand_id)

@@ -13,10 +13,10 @@ from collections.abc import Iterable, Iterator
 from nodelease.config import SiteConfig
 from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.message import Message
-from nodelease.protocol.node import NodeSize
+from nodelease.protocol.node import NodeSize, Probe
 from nodelease.protocol.resources import Work
 from nodelease.scheduler.batch_pool.bridge import Bridge
-from nodelease.scheduler.entities import Node, OpenOffer, Pilot, Run, ServiceHost
+from nodelease.scheduler.entities import Node, OpenOffer, Pilot, ProgramCheck, Run, ServiceHost
 from nodelease.scheduler.handoff_state import Handoff, IsolationCheck
 from nodelease.scheduler.losses import LossMeter
 from nodelease.scheduler.node_index import NodeIndex
@@ -57,6 +57,7 @@ MANY_PILOTS_COUNT = 32  # With more, the work for an urgent request's victims fo
 LOSS_SAVE_DELAY_S = 0.5
 REMOVAL_DELAY_S = 0.2
 REMOVAL_BATCH_SIZE = 50  # Pilots.
+ROUND_TRIP_COUNT = 15
 
 
 class Ledger:
@@ -128,6 +129,11 @@ class Ledger:
         self.quarantined_nodes: dict[Node, None] = {}
         self.unreported_names = node_index.awaited_names  # Until their first report in this term.
         self.first_report_time_s = now_s  # When a node last left `unreported_names` by its report.
+        self.program_checks: dict[int, ProgramCheck] = {}  # By query id.
+        self.query_ids = itertools.count(int(now_s * 1e6))  # Above those of earlier terms.
+        # The durations of handoffs' latest first answers, which include the leader's own backlog.
+        self.round_trips_s: deque[float] = deque([0.0], maxlen=ROUND_TRIP_COUNT)
+        self.backlog_end_time_s = -math.inf  # A leader that was late has as long again to read the answers.
         self.isolation_check: IsolationCheck | None = None
         self.probed_nodes: set[Node] = set()  # A refusal waits for their answers, to count them.
         self.isolation_sample: tuple[int, list[Node]] = (0, [])  # With the number of nodes that it was of.
@@ -168,6 +174,7 @@ class Ledger:
                 case OfferRecord():
                     self.offer_outcomes[record.id] = record
         self.counters.epoch = max(self.counters.epoch, self.generation_base)
+        self.inherited_sequence = self.counters.sequence  # Records up to it are from earlier terms.
         self._changed_owners = dict.fromkeys(self.owners)
         self.planned_entries = {o: e for o, e in self.owners.items() if e.record.due_time_s is not None}
 
@@ -236,6 +243,12 @@ class Ledger:
 
     def send(self, role: PeerRole, name: str, message: Message) -> None:
         self.outbox.messages.append((role, name, message))
+
+    def send_probe(self, node: Node, check: ProgramCheck | None = None) -> None:
+        """The agent answers with a `ProgramAnswer` for `check`, and otherwise with a `NodeReport`."""
+        if check is not None:
+            check.question_times_s[node] = self.now_s
+        self.send("agent", node.name, Probe(check.query if check else None, self.now_s))
 
     def issue_epoch(self) -> int:
         self.counters.epoch += 1
@@ -331,6 +344,7 @@ class Ledger:
             outbox.messages
             or outbox.nodes
             or outbox.records
+            or outbox.topics
             or outbox.has_handoff_report
             or self.due_scopes
             or self.stale_scopes != self.postponed_scopes
@@ -458,6 +472,11 @@ class Ledger:
         self.request_plan(f"node {node.name} is quarantined" if quarantine else None)
         if pilot := self.get_pilot_of(node):
             pilot.unsent_names[node.name] = None
+
+    def clear_start_fault(self, node: Node) -> None:
+        if node.quarantine is node.start_fault:
+            self.set_quarantine(node, None)
+        node.start_fault = None
 
     def _expire_rejoin_waits(self) -> None:
         while self._rejoin_deadlines_s:

@@ -165,7 +165,7 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     elif node.quarantine == SILENT and node.answered_time_s < node.question_time_s:  # It may only send.
         ledger.send("agent", node.name, Probe(nonce=ledger.now_s))
     elif node.quarantine is not None:
-        ledger.set_quarantine(node, None)
+        ledger.set_quarantine(node, node.start_fault)
     if report.health_error or node.drain:
         apply_health_report(ledger, node, report.health_error)
     apply_log_report(ledger, node, report)
@@ -179,7 +179,7 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
         ledger.outbox.nodes[node] = None
     if node.demand_id is not None:
         is_later = node.expected_empty_time_s > previous_empty_time_s + ESTIMATE_TOLERANCE_S
-        handoff.apply_report(ledger, node, report, has_progress=is_later or node.is_clean != was_clean)
+        handoff.apply_answer(ledger, node, has_progress=is_later or node.is_clean != was_clean)
     is_steady = (
         report.state in ("owned", "clean")
         and report.epoch == node.state.epoch

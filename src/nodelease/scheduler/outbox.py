@@ -5,7 +5,7 @@ from typing import Literal
 
 from nodelease.protocol.message import Message
 from nodelease.protocol.service_host import PilotProcess
-from nodelease.scheduler.entities import Node, Pilot
+from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.records import Record
 
 PeerRole = Literal["agent", "pilot", "service"]
@@ -25,5 +25,6 @@ class Outbox:
     topics: dict[str, None] = field(default_factory=dict)
     revoked_nodes: dict[str, str] = field(default_factory=dict)  # Former owners that no event names yet.
     overdue_s: dict[str, float] = field(default_factory=dict)  # Of those nodes, as in `Event`.
+    restarted_runs: list[Run] = field(default_factory=list)  # Urgent ones, whose command is checked again.
     has_handoff_report: bool = False
-    has_complete_handoff: bool = False  # Of an urgent request.
+    has_complete_handoff: bool = False  # An urgent request has all its proofs, or all its first answers.

@@ -122,12 +122,13 @@ class Planner:
     def run_due_plan(self) -> None:
         ledger, now_s = self._ledger, self._ledger.now_s
         if ledger.outbox.has_complete_handoff:
-            if Scope.URGENT in ledger.stale_scopes or now_s >= self._urgent_validity_end_s:
-                ledger.request_plan(due_scope=Scope.URGENT)
-            else:
+            is_valid = Scope.URGENT not in ledger.stale_scopes and now_s < self._urgent_validity_end_s
+            if is_valid and handoff.reclaim_confirmed_victims(ledger):
+                ledger.stale_scopes.discard(Scope.URGENT)  # The plan has these reclaims.
                 self._defer_other_scopes()
                 handoff.commit_urgent_handoffs(ledger)
                 return
+            ledger.request_plan(due_scope=Scope.URGENT)
         if Scope.URGENT in ledger.due_scopes or _are_urgent_proofs_arriving(ledger):
             self._defer_other_scopes()
         if scopes := [scope for scope in ledger.stale_scopes if self._get_start_time(scope) <= now_s]:

@@ -1,13 +1,12 @@
 """Makes the ledger match a plan: it reclaims, withdraws, fences, offers and rescinds the difference.
 
 No other module starts or ends a reclaim, and a node is fenced for a demand only right after a plan has
-confirmed that the demand can still be met.
+confirmed that the demand can still be met, and enough of its nodes have answered a probe.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
-from nodelease.protocol.node import Probe
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.handoff_state import Handoff
 from nodelease.scheduler.ledger import Ledger
@@ -15,7 +14,7 @@ from nodelease.scheduler.owners.offers import open_offer
 from nodelease.scheduler.owners.pilots import fence_pilot_node
 from nodelease.scheduler.owners.planned_starts import update_planned_starts
 from nodelease.scheduler.owners.supervision import record_step
-from nodelease.scheduler.ownership.states import Fenced, Reclaiming
+from nodelease.scheduler.ownership.states import Fenced, Owned, Reclaiming
 from nodelease.scheduler.ownership.transitions import (
     AmendRevocation,
     ReclaimNode,
@@ -23,8 +22,6 @@ from nodelease.scheduler.ownership.transitions import (
     apply_event,
     compute_drain_kill_time,
 )
-from nodelease.scheduler.planning.demands import Demand
-from nodelease.scheduler.planning.lateness import is_late
 from nodelease.scheduler.planning.results import (
     CONTINUATION_DELAY_S,
     MAX_CHANGED_NODE_COUNT,
@@ -34,7 +31,6 @@ from nodelease.scheduler.planning.results import (
     Plan,
     Scope,
 )
-from nodelease.scheduler.planning.selection import get_max_node_count
 
 HANDOFF_KINDS = ("urgent", "entry")  # The demands whose nodes a handoff commits. The others only reclaim.
 
@@ -85,7 +81,8 @@ def _remove_nodes(ledger: Ledger, handoff: Handoff, nodes: Iterable[Node]) -> li
     _count_victims(ledger, handoff, {pilot: -count for pilot, count in spared_counts.items()}, None)
     for node in nodes:
         handoff.remove_node(node)
-        ledger.outbox.stored_nodes[node] = None
+        if not isinstance(node.state, Owned):
+            ledger.outbox.stored_nodes[node] = None
     return nodes
 
 
@@ -104,39 +101,81 @@ def _add_node(ledger: Ledger, handoff: Handoff, node: Node) -> None:
         ledger.handoffs[node.demand_id].remove_node(node)
     node.demand_id, handoff.nodes[node.name], handoff.is_reprobed = handoff.demand_id, node, False
     ledger.rescind_offer(node)
-    ledger.outbox.stored_nodes[node] = None
+    if not isinstance(node.state, Owned):  # A victim is stored when it is reclaimed.
+        ledger.outbox.stored_nodes[node] = None
     if handoff.assignment is None or handoff.assignment.demand.kind not in HANDOFF_KINDS:
         return
-    if node.is_clean and node.answered_time_s > handoff.opened_time_s:
+    if node.is_clean and node.answered_time_s > handoff.opened_time_s and handoff.is_able(node):
         handoff.ready[node.name] = node
-    else:
+    elif not (node.owner and handoff.has_late_answer(node)):
+        # A queue entry's notice periods are planned to begin now, so it asks first only after a failure.
+        is_asked = handoff.assignment.demand.kind == "urgent" or handoff.failed_nodes
+        if is_asked and not handoff.has_late_answer(node):
+            handoff.unconfirmed_nodes.add(node)
+            handoff.new_nodes.add(node)
         handoff.await_report(node, ledger.step, ledger.now_s)
         handoff.unprobed_nodes.append(node)
 
 
 def _apply_assignment(ledger: Ledger, plan: Plan, assignment: Assignment) -> None:
-    demand, now_s = assignment.demand, ledger.now_s
-    handoff = ledger.get_handoff(demand.id)
+    demand = assignment.demand
+    handoff, run = ledger.get_handoff(demand.id), ledger.open_runs.get(demand.id)
     previous, handoff.assignment = handoff.assignment, assignment
-    has_moved = previous is not None and previous.start_time_s != assignment.start_time_s
-    victims: dict[Pilot, list[Node]] = defaultdict(list)
-    due_victims: list[tuple[Node, Pilot, float]] = []
-    for node, kill_time_s in assignment.kill_times_s.items():
+    handoff.program_check = run.program_check if run else None
+    if not handoff.deferred_victims and not handoff.overdue_times_s:
+        handoff.first_question_time_s = ledger.now_s
+    for node in assignment.kill_times_s:
         if node.demand_id != demand.id:
             _add_node(ledger, handoff, node)
+    if handoff.unable_nodes:  # The booking counts them.
+        max_count = max(len(handoff.nodes), demand.min_node_count)
+        assignment.commit_node_count = min(assignment.commit_node_count, max_count)
+    handoff.deferred_waste_slot_s += assignment.waste_slot_s
+    has_moved = previous is not None and previous.start_time_s != assignment.start_time_s
+    reclaim_victims(ledger, plan, handoff, assignment, has_moved=has_moved)
+    for node in handoff.unprobed_nodes:
+        if node.needs_terms and not node.owner:  # Its Revoke may be queued behind a large job's.
+            ledger.outbox.nodes[node] = None
+        if node.owner or not node.needs_terms or handoff.program_check:
+            ledger.send_probe(node, handoff.program_check)
+    handoff.unprobed_nodes.clear()
+    handoff.stall_timeout_s = max(handoff.stall_timeout_s, handoff.message_duration_s)
+    if run and run.record.urgent and assignment.kill_times_s and "planned" not in run.record.urgent.timeline:
+        record_step(ledger, run, "planned")
+        ledger.save(run.record)
+
+
+def reclaim_victims(
+    ledger: Ledger, plan: Plan, handoff: Handoff, assignment: Assignment, *, has_moved: bool = False
+) -> None:
+    """Reclaim and fence only confirmed nodes, and only if the confirmed nodes suffice for the demand."""
+    demand, now_s, node_count = assignment.demand, ledger.now_s, len(assignment.kill_times_s)
+    confirmed_count = node_count - len(handoff.unconfirmed_nodes)
+    has_enough = confirmed_count >= min(demand.min_node_count, node_count)
+    if not has_enough or handoff.unable_nodes:
+        handoff.spared_count = max(handoff.spared_count, confirmed_count)
+    victims: dict[Pilot, list[Node]] = defaultdict(list)
+    due_victims: list[tuple[Node, Pilot, float]] = []
+    handoff.deferred_victims = {}
+    for node, kill_time_s in assignment.kill_times_s.items():
         state = node.state
         if isinstance(state, Fenced) and state.kill_time_s > kill_time_s:
             apply_event(ledger, node, AmendRevocation(kill_time_s))
         elif isinstance(state, Reclaiming) and kill_time_s == NO_KILL:
             apply_event(ledger, node, WithdrawReclaim())
         elif kill_time_s != NO_KILL and (pilot := ledger.get_pilot_of(node)):
+            signal_time_s = kill_time_s - pilot.record.spec.notice_s
+            if signal_time_s > now_s:
+                plan.limit_validity(demand, now_s, signal_time_s)
+            if is_deferred := not has_enough or node in handoff.unconfirmed_nodes:
+                handoff.deferred_victims[node] = kill_time_s
+                if isinstance(state, Owned):
+                    continue
             if not isinstance(state, Reclaiming) or state.cause != demand.id:
                 victims[pilot].append(node)
-            if (signal_time_s := kill_time_s - pilot.record.spec.notice_s) <= now_s:
+            if signal_time_s <= now_s and not is_deferred:
                 due_victims.append((node, pilot, kill_time_s))
-                continue
-            plan.limit_validity(demand, now_s, signal_time_s)
-            if (
+            elif (
                 has_moved
                 or not isinstance(state, Reclaiming)
                 or (state.cause, state.kill_time_s) != (demand.id, kill_time_s)
@@ -144,61 +183,21 @@ def _apply_assignment(ledger: Ledger, plan: Plan, assignment: Assignment) -> Non
                 apply_event(ledger, node, ReclaimNode(demand.id, kill_time_s))
     for pilot, nodes in victims.items():
         ledger.record_event("reclaimed", pilot.owner, nodes, detail=f"for {demand.id}")
-    _count_victims(
-        ledger, handoff, {pilot: len(nodes) for pilot, nodes in victims.items()}, assignment.waste_slot_s
-    )
-    deferred_nodes = _select_deferred_victims(ledger, handoff, demand, [node for node, _, _ in due_victims])
-    handoff.has_deferred_victims = bool(deferred_nodes)
+    if victims:
+        counts = {pilot: len(nodes) for pilot, nodes in victims.items()}
+        _count_victims(ledger, handoff, counts, handoff.deferred_waste_slot_s)
+        handoff.deferred_waste_slot_s = 0.0
     for index, (node, pilot, kill_time_s) in enumerate(due_victims):
         if demand.kind == "drain" and index >= MAX_CHANGED_NODE_COUNT and isinstance(node.state, Reclaiming):
             plan.limit_validity(None, now_s, now_s + CONTINUATION_DELAY_S)
-        elif node not in deferred_nodes:
-            if demand.kind == "drain" and node.drain:
-                kill_time_s = compute_drain_kill_time(ledger, node, node.drain)
-            fence_pilot_node(ledger, pilot, node, max(kill_time_s, now_s))
-            handoff.fenced_count += 1
-        elif not isinstance(node.state, Reclaiming) or node.state.cause != demand.id:
-            apply_event(ledger, node, ReclaimNode(demand.id, kill_time_s))
+            continue
+        if demand.kind == "drain" and node.drain:
+            kill_time_s = compute_drain_kill_time(ledger, node, node.drain)
+        fence_pilot_node(ledger, pilot, node, max(kill_time_s, now_s))
+        if demand.kind in HANDOFF_KINDS:  # The agent answers the nonce of its Revoke.
+            handoff.await_report(node, ledger.step, now_s)
     if due_victims and demand.kind == "drain":  # Their pilots can have other nodes before these are empty.
         ledger.timers.set("plan_after_drain", now_s, ledger.request_plan)
-    for node in handoff.unprobed_nodes:
-        if not node.needs_terms or node.owner:
-            ledger.send("agent", node.name, Probe(nonce=now_s))
-        else:  # The agent answers the nonce of its Revoke, which may be queued behind a large job's.
-            ledger.outbox.nodes[node] = None
-    handoff.unprobed_nodes.clear()
-    handoff.stall_timeout_s = max(handoff.stall_timeout_s, handoff.message_duration_s)
-    run = ledger.open_runs.get(demand.id)
-    if run and run.record.urgent and assignment.kill_times_s and "planned" not in run.record.urgent.timeline:
-        record_step(ledger, run, "planned")
-        ledger.save(run.record)
-
-
-def _select_deferred_victims(
-    ledger: Ledger, handoff: Handoff, demand: Demand, nodes: list[Node]
-) -> set[Node]:
-    """Return those of the due victims in `nodes` that are not fenced yet.
-
-    A fence kills the tasks of a silent node as soon as it is reachable again. So the last `node_count` of
-    `get_max_node_count` are for nodes that have answered, and beyond it only a missing node is fenced.
-    """
-    if not nodes or demand.kind not in HANDOFF_KINDS:
-        return set()
-    emptied_count, max_count = handoff.fenced_count, get_max_node_count(demand.node_count)
-    if (run := ledger.runs.get(demand.id)) and run.record.urgent:  # This count outlasts a failover.
-        reclaimed_nodes = {n for n in handoff.nodes.values() if isinstance(n.state, Reclaiming)}.union(nodes)
-        emptied_count = sum(run.record.urgent.reclaimed_node_counts.values()) - len(reclaimed_nodes)
-    unanswered_limit = max(0, max_count - demand.node_count - emptied_count)
-    if len(nodes) <= unanswered_limit:
-        return set()
-    timely_count = sum(not (node.owner or is_late(ledger, demand, node)) for node in handoff.nodes.values())
-    answered_limit = max(max_count - emptied_count, demand.node_count - timely_count)
-    nodes = sorted(nodes, key=lambda node: node.name in handoff.awaited)
-    return {
-        node
-        for index, node in enumerate(nodes)
-        if index >= (unanswered_limit if node.name in handoff.awaited else answered_limit)
-    }
 
 
 def _count_victims(

@@ -163,6 +163,8 @@ class UrgentRecord(Struct, omit_defaults=True):
     unconfirmed_start_count: int = 0  # Of the `killed` ranks, those whose node never reported a start.
     # The nodes that it was granted from reservations that are scarcer than its own. None means up to all.
     scarce_node_count: int | None = None
+    checks_program: bool = False
+    has_excused_ranks: bool = False  # It is granted, because each rank that had not started had a lost node.
 
 
 class RankFailure(Struct, frozen=True, omit_defaults=True):

@@ -36,16 +36,19 @@ def get_urgent_status(
         return _STATUSES_WITHOUT_NODES.get(record.state, "refused"), None
     states = record.rank_states[:1] if record.spec.is_once else record.rank_states  # Those with a command.
     killed_count = record.urgent.unconfirmed_start_count if record.urgent else 0
-    confirming_states = (state for state in states if state not in ("starting", "not_started"))
-    if record.restart_count or not states or any(itertools.islice(confirming_states, killed_count, None)):
+    if record.restart_count or (record.urgent and record.urgent.has_excused_ranks):
         return "granted", None
-    if "starting" not in states:
-        if killed_count:
-            return "unavailable", "its nodes were committed, but it was stopped before any confirmed a start"
-        return "unavailable", "its nodes were committed, but none could start it in time"
-    if not is_due:
-        return "pending", None
-    return "unavailable", "its nodes were committed, but none has confirmed the start of the command in time"
+    if missed_count := states.count("not_started"):
+        cause = f"{missed_count} of {len(states)} could not start it in time"
+    elif starting_count := states.count("starting"):
+        if not is_due:
+            return "pending", None
+        cause = f"{starting_count} of {len(states)} have not confirmed the start of the command in time"
+    elif killed_count:
+        cause = f"it was stopped before {killed_count} of {len(states)} confirmed a start"
+    else:
+        return "granted", None
+    return "unavailable", f"its nodes were committed, but {cause}"
 
 
 class LedgerView:
@@ -330,6 +333,10 @@ class LedgerView:
                 f"{silent_count} of {len(pilots)} running pilots have no connected process, "
                 "so their task counts are not current"
             )
+        faults = sorted((n.name, n.start_fault.reason) for n in ledger.quarantined_nodes if n.start_fault)
+        if faults:
+            others = f". So are {len(faults) - 1} more nodes" if len(faults) > 1 else ""
+            yield f"node {faults[0][0]} is out of service, because {faults[0][1]}{others}"
         yield from list_pool_warnings(ledger)
 
 

@@ -21,7 +21,17 @@ from nodelease.agent.effects import (
     StartProcess,
 )
 from nodelease.agent.fence import Fence, PilotCommand
-from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, Probe, SchedulerToAgent
+from nodelease.agent.program_queries import HUNG_LOOKUP_S
+from nodelease.protocol.node import (
+    AgentHello,
+    Grant,
+    NodeDescription,
+    NodeReport,
+    Probe,
+    ProgramAnswer,
+    ProgramQuery,
+    SchedulerToAgent,
+)
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.tls import Identity
 from tests.simulation.faults.containment import Containment, Spool
@@ -107,7 +117,29 @@ class AgentProcess(Process):
     def _attach_server(self, control: ControlSocket, token: str) -> None:
         self.call_later(0, lambda: self._launcher.attach_server(control, token))
 
+    async def _answer_query(self, query: ProgramQuery) -> None:
+        site, key = self._site, (self.name, query.program)
+        if site.hung_mounts[self.name] or site.absent_mounts[self.name]:
+            site.checker.counts["failed_lookups"] += 1
+            if key not in site.able_nodes:
+                site.unable_nodes.add(key)
+        if site.hung_mounts[self.name]:
+            await self.sleep(HUNG_LOOKUP_S)
+        if site.hung_mounts[self.name]:
+            self._link.send(ProgramAnswer(query.id, "it hangs", is_pending=True))
+        elif site.absent_mounts[self.name]:
+            self._link.send(ProgramAnswer(query.id, "it does not exist"))
+        else:
+            site.able_nodes.add(key)
+            site.unable_nodes.discard(key)
+            self._link.send(ProgramAnswer(query.id, ""))
+
     def _handle_scheduler(self, message: SchedulerToAgent) -> None:
+        if isinstance(message, Probe) and message.program_query:
+            self.start_task(self._answer_query(message.program_query))
+            return
+        if isinstance(message, Grant) and (self.name, message.owner) in self._site.unable_nodes:
+            raise ViolationError("able_node", f"{self.name} cannot run the command of {message}")
         self._receive_messages()
         if isinstance(message, Grant) and message.boot_id == self._boot_id:
             self._site.checker.record_grant(self.machine, message)

@@ -49,7 +49,7 @@ class Injector:
             site.store.loss_probability = choose((0.0, 0.01, 0.1))
         if profile == "mixed":
             faults += [self._cut_power, self._isolate_machine, self._split_network, self._block_route]
-            faults += [self._break_http, self._slow_store_link]
+            faults += [self._break_http, self._slow_store_link, self._break_mount]
             site.network.delay_probability = choose((0.0, 0.01, 0.1))
             site.network.reset_probability = choose((0.0, 0.002, 0.02))
             site.network.duplicate_probability = choose((0.0, 0.05))
@@ -148,6 +148,13 @@ class Injector:
 
     def _slow_store_link(self) -> None:
         self._add_gray_fault("slow_store_links", self._site.store.slow_link_counts)
+
+    def _break_mount(self) -> None:
+        name = self._random.choice(list(self._cluster.nodes))
+        fault_counts = self._random.choice((self._site.absent_mounts, self._site.hung_mounts))
+        self._loop.log("faults", "broke the mount of", name)
+        fault_counts[name] += 1
+        self._schedule_repair("broken_mounts", lambda: fault_counts.subtract([name]))
 
     def _add_gray_fault(self, kind: str, fault_counts: Counter[str]) -> None:
         name = self._random.choice(self._site.replica_names)

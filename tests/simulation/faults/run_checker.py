@@ -4,7 +4,7 @@ import math
 from collections import Counter, defaultdict
 
 from nodelease.protocol.node import Grant
-from nodelease.protocol.resources import Run, RunSpec
+from nodelease.protocol.resources import Run, RunSpec, UrgentRequest
 from tests.simulation.faults.commands import parse_argv
 from tests.simulation.faults.event_loop import EventLoop
 from tests.simulation.faults.evidence import Execution, ViolationError
@@ -28,6 +28,7 @@ class RunChecker:
         self._executions: dict[StartKey, list[Execution]] = defaultdict(list)
         self._steps: dict[GrantKey, list[Execution]] = defaultdict(list)
         self._answers: dict[StartKey, list[str]] = {}  # The granted nodes; none for a refusal.
+        self._granted_owners: set[str] = set()
         self._walltimes_s: dict[StartKey, float] = {}  # Of the latest acknowledged extension.
         self._fault_end_times_s: dict[str, float] = defaultdict(lambda: -math.inf)  # By machine.
         self._sent_walltimes_s: dict[GrantKey, float] = defaultdict(float)  # That agents have received.
@@ -153,6 +154,19 @@ class RunChecker:
                 "final_answer", f"{run} follows nodes={self._answers[key]} and {list(map(str, executions))}"
             )
         self._check_ranks(key, run)
+        if isinstance(run, UrgentRequest) and not run.restart_count:
+            self._check_status(owner, run)
+
+    def _check_status(self, owner: str, request: UrgentRequest) -> None:
+        """A rank of a granted request has started, unless nodes can fail."""
+        if request.status != "granted":
+            if owner in self._granted_owners:
+                raise ViolationError("final_answer", f"{request} was granted before")
+            return
+        self._granted_owners.add(owner)
+        names = [rank.node for rank in request.ranks if rank.state == "starting"]
+        if names and not self._has_node_faults:
+            raise ViolationError("granted_start", f"{owner} is granted, but has not started on {names}")
 
     def _check_ranks(self, key: StartKey, run: Run) -> None:
         executions = {execution.node: execution for execution in self._executions[key]}

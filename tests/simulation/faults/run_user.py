@@ -86,7 +86,7 @@ class RunUser:
     def _serve_request(self, draw: float, scheduler: Scheduler, now_s: float) -> Run:
         if isinstance(self.spec, UrgentSpec):
             run = scheduler.request_urgent(
-                self.spec, Principal(USER, "urgent"), now_s, self._clock_id, self._secret
+                self.spec, Principal(USER, "urgent"), now_s, self._clock_id, self._secret, check_program=True
             )
         else:  # An extended job has another specification.
             run = scheduler.ledger.runs.get(self.owner) or scheduler.submit_job(

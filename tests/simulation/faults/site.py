@@ -1,5 +1,6 @@
 """What the simulated processes of one seed share."""
 
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -25,6 +26,12 @@ class Site:
     departure_end_time_s: float = 0.0  # After it, no holder leaves by itself.
     wall_clock_errors_s: tuple[float, ...] = (0.0,)  # A replica draws one at each start.
     min_leadership_step_s: float = 0.5  # Production has 0, which doubles the events of a seed.
+    # By node, its faults: an absent mount, or a hung one. They fail only the lookups of programs.
+    absent_mounts: Counter[str] = field(default_factory=Counter)
+    hung_mounts: Counter[str] = field(default_factory=Counter)
+    # Nodes and owners: those with a successful lookup, and those with only failed ones.
+    able_nodes: set[tuple[str, str]] = field(default_factory=set)
+    unable_nodes: set[tuple[str, str]] = field(default_factory=set)
     launch_ports: dict[str, Callable[..., None]] = field(default_factory=dict)  # Of the live agents.
     revoked_permits: set[tuple[str, int]] = field(default_factory=set)  # Nodes and epochs.
 

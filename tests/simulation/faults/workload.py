@@ -20,6 +20,7 @@ from tests.simulation.faults.worker_user import WorkerUser
 UserFunction = Callable[[], Coroutine[Any, None, None]]
 
 LATE_REQUEST_TIMEOUT_S = 10.0  # After healing, every request that was sent before has arrived by then.
+BURST_PROBABILITY = 0.2
 MIN_FEASIBLE_DEADLINE_S = 2.0
 WORLD_EXTRA_DURATION_S = 6.0  # So that a world which ignores a failure runs beyond the promised end.
 
@@ -42,6 +43,10 @@ class Workload:
             self._add_pilot(f"p{index}", random.uniform(0, 0.5 if needs_loans else 3))
         for index in range(random.randint(1, 3 if needs_loans else 10)):
             self._add_urgent_request(f"u{index}", random.uniform(0, span_s))
+        if self._loop.is_drawn(BURST_PROBABILITY):
+            delay_s = random.uniform(0, span_s)
+            for index in range(random.randint(3, 8)):
+                self._add_urgent_request(f"b{index}", delay_s)
         for index in range(random.choice((0, 0, 1, 2, 4))):
             node_count = random.randint(1, self._node_count)
             self._add_job(f"j{index}", random.uniform(0, span_s), node_count, random.uniform(3, 25))

@@ -34,10 +34,9 @@ from nodelease.scheduler.api import reservation_routes
 from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.api.history_routes import HistoryRoutes
 from nodelease.scheduler.api.overview_routes import OverviewRoutes
-from nodelease.scheduler.api.program_check import require_program
 from nodelease.scheduler.api.run_logs import read_run_log, read_run_logs
 from nodelease.scheduler.api.step_routes import get_run_access
-from nodelease.scheduler.api.urgent_answer import wait_for_answer
+from nodelease.scheduler.api.urgent_answer import require_program, wait_for_answer
 from nodelease.scheduler.api.urgent_entry import find_overload_refusal, wait_for_entry
 from nodelease.scheduler.batch_pool.pool import build_pool_state
 from nodelease.scheduler.drains import find_nodes
@@ -302,12 +301,12 @@ async def _request_urgent(
 ) -> resources.UrgentRequest:
     if (sent_time_s := body.sent_cluster_time_s) is None:
         body = replace(body, sent_cluster_time_s=(sent_time_s := call.now_s))
-    if check_program:
-        await require_program(call, body)
     if refusal := await wait_for_entry(call, body, sent_time_s):
         return refusal
     _admit_run(call, body)
-    run = call.scheduler.request_urgent(body, call.principal, call.now_s, clock_id, secrets.token_bytes(32))
+    run = call.scheduler.request_urgent(
+        body, call.principal, call.now_s, clock_id, secrets.token_bytes(32), check_program=check_program
+    )
     is_replay = _record_call(run, repr(body.sent_cluster_time_s))  # It is the same in each copy of a call.
     return replace(await wait_for_answer(call, run, wait), is_replay=is_replay)
 
@@ -316,9 +315,9 @@ async def _estimate_urgent(
     call: Call, body: UrgentSpec, check_program: bool = True
 ) -> resources.UrgentEstimate:
     validate_labels(body.labels)
-    if check_program:
-        await require_program(call, body)
     check_urgent_limits(call.scheduler.ledger, body, call.principal)
+    if check_program:
+        await require_program(call, call.scheduler.check_program(body, call.principal.user, call.now_s))
     ledger = call.scheduler.ledger
     if ledger.is_recovering:  # The first reports of the term decide which nodes can be had.
         await asyncio.sleep(ledger.recovery_time_s - call.now_s)

@@ -94,6 +94,8 @@ def refuse_request(ledger: Ledger, run: Run, secured_count: int, silent_count: i
     else:
         reason = explain_shortage(ledger, demand, secured_count, "can be had by the deadline")
         reason += f"; {silent_count} do not answer" if silent_count else ""
+        if (check := run.program_check) and (error_count := len(check.errors.keys() | check.hung_nodes)):
+            reason += f"; {error_count} cannot start the command: {check.describe_error()}"
     end_run(ledger, run, "refused", reason)
 
 

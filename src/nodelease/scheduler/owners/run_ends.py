@@ -106,6 +106,7 @@ def _restart_run(ledger: Ledger, run: Run) -> None:
     if record.urgent:
         record.state, record.urgent.clock_id = "starting", ledger.clock_id
         run.probe_time_s = None  # A refusal of this start needs its own probes.
+        ledger.outbox.restarted_runs.append(run)
         ledger.request_plan(f"{run.owner} restarts", Scope.URGENT)
     else:
         record.state, ledger.waiting[run.owner] = "queued", run

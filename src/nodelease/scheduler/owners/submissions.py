@@ -117,6 +117,8 @@ def create_urgent_run(
 
 
 def add_run(ledger: Ledger, run: Run) -> None:
+    if run.record.key in ledger.outbox.deleted_keys:  # A commit cannot both delete and put a key.
+        ledger.outbox.deleted_keys.remove(run.record.key)
     run.record.sequence, run.record.generation_base = ledger.issue_sequence(), ledger.generation_base
     ledger.runs[run.owner] = ledger.owners[run.owner] = ledger.open_runs[run.owner] = run
     ledger.mark_run(run)

@@ -23,6 +23,7 @@ FAILURE_NOTICE_S = 1.0  # From SIGTERM to SIGKILL for the ranks that are coupled
 RETURN_DELAY_S = 0.2  # The nodes whose ranks end meanwhile share one commit with their exit codes.
 START_DELAY_MARGIN_S = 0.5  # So that the ranks of one late start share one change of the end time.
 START_DELAY_MARGIN_PER_NODE_S = 0.001  # Each change is sent to every node, which delays the later starts.
+MIN_START_DELAY_REMAINDER_S = 2.0
 OUTAGE_CHECK_INTERVAL_S = 1.0  # The check reads every node.
 REPORT_DELAY_TOLERANCE_S = 0.05  # The `agent_time_s` of one failure varies with the delays of its reports.
 MAX_FAILURE_LENGTH = 500
@@ -71,14 +72,10 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
     index, record = run.ranks.get(node.name), run.record
     if index is None:
         return
-    if report.start_delay_s:  # Every rank's walltime counts from the latest start, as its agent's does.
-        start_delay_s = report.start_delay_s
-        end_time_s = (record.start_time_s or 0.0) + start_delay_s + record.spec.walltime_s
-        if end_time_s > (record.end_time_s or 0.0):
-            margin_s = max(START_DELAY_MARGIN_S, START_DELAY_MARGIN_PER_NODE_S * len(record.nodes))
-            move_end_time(ledger, run, end_time_s + margin_s, f"{start_delay_s=:.1f}")
     if report.is_started:
         _set_rank_state(ledger, run, index, "running")
+    if report.start_delay_s or run.start_delay_s:
+        _apply_start_delay(ledger, run, max(report.start_delay_s, run.start_delay_s))
     if run.unconfirmed_names and has_present_terms(node):
         _confirm_extension(ledger, run, node)
     _record_errors(ledger, run, node, index, report)
@@ -96,6 +93,40 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
         end_rank(ledger, run, node, "not_started")
     elif _must_stop(ledger, run):
         _advance_run(ledger, run)
+
+
+def _apply_start_delay(ledger: Ledger, run: Run, start_delay_s: float) -> None:
+    """Every rank's walltime counts from the latest start, as its agent's does.
+
+    A change is sent to every node, which would delay the starts that it follows. So it waits for the last
+    start, unless half of the time until the end passes first.
+    """
+    record, key, epoch = run.record, f"start_delay/{run.owner}", run.record.epoch
+
+    def apply_delay() -> None:
+        start_delay_s, run.start_delay_s = run.start_delay_s, 0.0
+        end_time_s = (record.start_time_s or 0.0) + start_delay_s + record.spec.walltime_s
+        if run.ranks and record.epoch == epoch and end_time_s > (record.end_time_s or 0.0):
+            margin_s = max(START_DELAY_MARGIN_S, START_DELAY_MARGIN_PER_NODE_S * len(record.nodes))
+            move_end_time(ledger, run, end_time_s + margin_s, f"{start_delay_s=:.1f}")
+
+    run.start_delay_s = start_delay_s
+    remaining_s = (record.end_time_s or 0.0) - record.spec.notice_s - ledger.now_s
+    if not run.starting_rank_count or remaining_s < MIN_START_DELAY_REMAINDER_S:
+        ledger.timers.cancel(key)
+        apply_delay()
+    elif key not in ledger.timers:
+        ledger.timers.set(key, ledger.now_s + remaining_s / 2, apply_delay)
+
+
+def excuse_starting_ranks(ledger: Ledger, run: Run) -> None:
+    """Grant the request `run`, each of whose `starting` ranks is on a node that was lost after the commit."""
+    record = run.record
+    states = set(record.rank_states[:1] if record.spec.is_once else record.rank_states)
+    has_started = "not_started" not in states and not states.isdisjoint(("running", "exited", "timed_out"))
+    if record.urgent and has_started and not record.urgent.has_excused_ranks:
+        record.urgent.has_excused_ranks = True
+        ledger.mark_run(run)
 
 
 def apply_pending_exits(ledger: Ledger, run: Run) -> bool:
@@ -208,11 +239,10 @@ def _set_rank_state(ledger: Ledger, run: Run, index: int, state: RankState) -> N
     rank_states = run.record.rank_states
     was_starting, rank_states[index] = rank_states[index] == "starting", state
     if was_starting and run.starting_rank_count:
-        is_first = index == 0 if run.record.spec.is_once else run.starting_rank_count == len(rank_states)
-        if run.record.urgent and is_first:
-            ledger.save(run.record)  # The first start makes it `granted`, also for the next leader.
+        if run.record.urgent and (state == "not_started" or (run.record.spec.is_once and index == 0)):
+            ledger.save(run.record)  # It decides the answer, also for the next leader.
+            ledger.outbox.topics[run.owner] = None
         run.starting_rank_count -= 1
-        ledger.outbox.topics[run.owner] = None  # The answer to an urgent request awaits the first start.
         if run.starting_rank_count == 0:
             if "lost" not in rank_states and "not_started" not in rank_states:
                 record_step(ledger, run, "started")

@@ -55,7 +55,7 @@ OwnershipState = Owned | Reclaiming | Fenced | Clean
 class Quarantine(Struct, frozen=True):
     """The node gets no new owner until its agent sends a good report. It ends no ownership."""
 
-    kind: Literal["disconnected", "silent", "faulty", "lost_command"]
+    kind: Literal["disconnected", "silent", "faulty", "lost_command", "start_fault"]
     reason: str
 
 

@@ -1,7 +1,7 @@
 """Decides which urgent requests can be met, and when each starts. It books counts, and names no node.
 
-Requests are booked by priority, then by their previous start, and then by age. One that is admitted stays so
-while it can be met, unless a request of higher priority needs its nodes.
+Requests are booked by priority, then by their previous start, and then the earliest deadline first. One that
+is admitted stays so while it can be met, unless a request of higher priority needs its nodes.
 """
 
 import contextlib
@@ -62,8 +62,14 @@ class UrgentSchedule:
             return math.inf
         return max(handoff.assignment.start_time_s, self._now_s) if handoff.assignment else self._now_s
 
+    def _rank_request(self, demand: Demand) -> tuple[int, float, float, int]:
+        """An admission without nodes is not stored, so the requests of earlier terms go by age."""
+        is_inherited = demand.sequence <= self._ledger.inherited_sequence
+        cutoff_time_s = -math.inf if is_inherited else demand.cutoff_time_s
+        return -demand.priority, self._get_previous_start_time(demand), cutoff_time_s, demand.sequence
+
     def _admit_requests(self, requests: list[Demand]) -> None:
-        ranked = sorted(requests, key=lambda d: (-d.priority, self._get_previous_start_time(d), d.sequence))
+        ranked = sorted(requests, key=self._rank_request)
         for _, group in itertools.groupby(ranked, key=lambda demand: demand.priority):
             self._admit_peers(list(group))
         for booking in filter(None, self.waiting_requests.values()) if self._ledger.is_recovering else ():

@@ -56,6 +56,19 @@ class Claims:
             self._victim_counts[pilot][self.get_pool(node)] -= 1
             self._claimed_prefix_lengths.clear()
 
+    def hide_nodes(self, nodes: Iterable[Node]) -> list[Node]:
+        """Make `nodes` look claimed until `reveal_nodes`, and return those that were not."""
+        hidden_nodes = sorted((node for node in nodes if node not in self.demand_ids), key=lambda n: n.name)
+        self.demand_ids.update(dict.fromkeys(hidden_nodes, ""))
+        return hidden_nodes
+
+    def reveal_nodes(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            del self.demand_ids[node]
+            if (read_nodes := self._skipped_nodes.pop(node, None)) is not None:
+                read_nodes[node] = None
+            self._claimed_prefix_lengths.clear()
+
     def iterate_unclaimed_nodes(self, nodes: dict[Node, None]) -> Iterator[Node]:
         """A claimed node is read once, so that a demand does not scan the nodes of all before it."""
         if id(nodes) not in self._scans:

@@ -8,7 +8,7 @@ from typing import Literal
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.node import NodeSize
-from nodelease.protocol.resources import JobSpec, PilotSpec, ReservationSpec
+from nodelease.protocol.resources import JobSpec, PilotSpec, ReservationSpec, RunSpec
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.planning.constraints import Constraints
 from nodelease.scheduler.records import ReservationRecord
@@ -70,7 +70,7 @@ class Demand:
 DRAIN = Demand("drain", "drain")
 
 
-def create_constraints(spec: JobSpec | PilotSpec | ReservationSpec) -> Constraints:
+def create_constraints(spec: RunSpec | PilotSpec | ReservationSpec) -> Constraints:
     labels = frozenset(spec.labels.items())
     if isinstance(spec, PilotSpec):
         return Constraints(labels)

@@ -10,6 +10,7 @@ from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.results import Assignment
 
 MAX_ENTRY_EMPTYING_S = 600.0  # A queue entry has no deadline.
+SUBSTITUTION_MARGIN_S = 5.0  # Plus the hooks' timeout twice: for a substitute, and for one of its own.
 
 
 def get_slow_time(ledger: Ledger, kill_time_s: float) -> float:
@@ -21,16 +22,24 @@ def get_slow_time(ledger: Ledger, kill_time_s: float) -> float:
 def get_late_time(ledger: Ledger, demand: Demand, node: Node, kill_time_s: float) -> float:
     """Return when `node` puts the deadline of `demand` at risk, or -inf if its agent predicts a miss.
 
-    Without a prediction, that is halfway from its SIGKILL to the cutoff: a substitute may need as long again.
+    Without a prediction, a substitute gets the margin: at least a quarter of the time from the SIGKILL to the
+    cutoff, and at most half.
     """
     if demand.cutoff_time_s == math.inf:
         return kill_time_s + MAX_ENTRY_EMPTYING_S
     if node.expected_empty_time_s > demand.cutoff_time_s:
         return -math.inf
     timeout_s = ledger.timeouts.substitution_timeout_s
-    halfway_time_s = kill_time_s + max(timeout_s, (demand.cutoff_time_s - kill_time_s) / 2)
+    window_s = demand.cutoff_time_s - kill_time_s
+    wait_s = max(timeout_s, window_s / 2, min(window_s - _get_margin(ledger), 3 / 4 * window_s))
     # Until it has reported to this leader, a node that is empty looks like one that is not.
-    return max(halfway_time_s, node.expected_empty_time_s + timeout_s, ledger.elected_time_s + timeout_s)
+    return max(
+        kill_time_s + wait_s, node.expected_empty_time_s + timeout_s, ledger.elected_time_s + timeout_s
+    )
+
+
+def _get_margin(ledger: Ledger) -> float:
+    return SUBSTITUTION_MARGIN_S + 2 * ledger.config.hook_timeout_s
 
 
 def is_late(ledger: Ledger, demand: Demand, node: Node) -> bool:
@@ -44,7 +53,9 @@ def get_last_late_cutoff(ledger: Ledger, node: Node, kill_time_s: float) -> floa
     """Return the cutoff up to which `node` is late for a request now: the inverse of `get_late_time`."""
     times_s = (kill_time_s, node.expected_empty_time_s, ledger.elected_time_s)
     is_overdue = max(times_s) + ledger.timeouts.substitution_timeout_s <= ledger.now_s
-    return max(node.expected_empty_time_s, 2 * ledger.now_s - kill_time_s if is_overdue else -math.inf)
+    wait_s = ledger.now_s - kill_time_s
+    window_s = min(2 * wait_s, max(wait_s + _get_margin(ledger), 4 / 3 * wait_s))
+    return max(node.expected_empty_time_s, kill_time_s + window_s if is_overdue else -math.inf)
 
 
 def exchange_late_nodes(ledger: Ledger, claims: Claims, assignments: list[Assignment]) -> None:

@@ -48,6 +48,8 @@ class NodeSelector:
     _kill_times_s: dict[Node, float] = field(default_factory=dict)
     _target_count: int = 0
     _sources: dict[Pilot, Source | None] = field(default_factory=dict)
+    _deferred_times_s: dict[Node, float] = field(default_factory=dict)  # As in `Handoff.deferred_victims`.
+    _avoided_nodes: set[Node] = field(default_factory=set)  # They do not answer, or cannot run the command.
 
     def select_nodes(self, *, may_reclaim: bool = True) -> Assignment:
         """No task is killed unless the nodes suffice for `demand.min_node_count`."""
@@ -55,9 +57,13 @@ class NodeSelector:
         handoff = ledger.handoffs.get(demand.id)
         previous = handoff.assignment if handoff else None
         assignment = Assignment(demand, self.plan.partition, self.start_time_s, self._kill_times_s)
-        clean, emptying, slow, late, victims = self._classify_nodes(
-            self.claims.release_previous_nodes(demand.id)
-        )
+        previous_nodes = self.claims.release_previous_nodes(demand.id)
+        overdue_nodes = handoff.list_overdue_nodes() if handoff else []
+        if handoff:
+            self._deferred_times_s = handoff.deferred_victims
+            self._avoided_nodes = {*overdue_nodes, *handoff.unable_nodes}
+        hidden_nodes = self.claims.hide_nodes(self._avoided_nodes)
+        clean, emptying, slow, late, victims = self._classify_nodes(previous_nodes)
         if previous and previous.start_time_s > max(self.start_time_s, now_s):
             victims = []  # They were the cheapest at another time.
         elif previous:
@@ -75,7 +81,8 @@ class NodeSelector:
         self._target_count = self.node_count + spare_count
         self._take_nodes(clean)
         self._take_nodes(emptying)
-        if len(self._kill_times_s) + len(slow) + len(victims) >= self.node_count:
+        reclaimed_count = sum(node not in self._deferred_times_s for node in victims)
+        if len(self._kill_times_s) + len(slow) + reclaimed_count >= self.node_count:
             self._target_count = self.node_count
         foreign_nodes: list[Node] = []
         self._take_unowned_nodes("clean", foreign_nodes)
@@ -98,6 +105,10 @@ class NodeSelector:
             lambda node: may_reclaim if node.owner else node.is_clean or self._get_late_time(node) > now_s
         )
         self._take_nodes(slow)
+        self.claims.reveal_nodes(hidden_nodes)
+        for node in overdue_nodes:
+            if self._count_missing_nodes() > 0 and node.is_usable and (may_reclaim or not node.owner):
+                self._take_node_or_victim(node)
         self._target_count = get_max_node_count(self.node_count)
         self._take_nodes(late)
         self._finish_assignment(assignment)
@@ -156,13 +167,13 @@ class NodeSelector:
         victims: list[Node] = []
         for node in nodes:
             state = node.state
-            if not self.quotas.get(self.claims.get_pool(node)):
+            if node in self._avoided_nodes or not self.quotas.get(self.claims.get_pool(node)):
                 continue
             if isinstance(state, Clean):
                 clean.append(node)
             elif isinstance(state, Granted) and state.end_time_s > self._get_ending_time():
                 is_ending = self.demand.kind == "urgent" and state.end_time_s <= self.latest_kill_time_s
-                victims += [node] if is_ending or isinstance(state, Reclaiming) else []
+                victims += [node] if is_ending or self._is_victim(node) else []
             elif self._get_late_time(node) <= self.ledger.now_s:
                 late.append(node)
             elif self._is_slow(node):
@@ -170,6 +181,9 @@ class NodeSelector:
             else:
                 emptying.append(node)
         return clean, emptying, slow, late, victims
+
+    def _is_victim(self, node: Node) -> bool:
+        return isinstance(node.state, Reclaiming) or node in self._deferred_times_s
 
     def _get_kill_time(self, node: Node) -> float:
         if isinstance(node.state, Granted):
@@ -284,15 +298,19 @@ class NodeSelector:
 
         Those that were taken instead of a victim, because they end by themselves, come first.
         """
-        self._take_nodes(node for node in nodes if not isinstance(node.state, Reclaiming))
+        self._take_nodes(node for node in nodes if not self._is_victim(node))
         earliest_time_s = (
             self._get_earliest_kill_time() if self.start_time_s > self.ledger.now_s else -math.inf
         )
         for node in nodes:
             pilot = self.ledger.get_reclaimable_pilot(node)
-            if pilot and isinstance(node.state, Reclaiming) and self._count_missing_nodes() > 0:
-                kill_time_s = min(max(node.state.kill_time_s, earliest_time_s), self.latest_kill_time_s)
-                self._take_victim(node, pilot, kill_time_s)
+            if pilot is None or not self._is_victim(node) or self._count_missing_nodes() <= 0:
+                continue
+            if isinstance(node.state, Reclaiming):
+                time_s = node.state.kill_time_s
+            else:  # Its notice period has not begun.
+                time_s = max(self._deferred_times_s[node], self.ledger.now_s + pilot.record.spec.notice_s)
+            self._take_victim(node, pilot, min(max(time_s, earliest_time_s), self.latest_kill_time_s))
 
     def _take_any_clean_nodes(self, own_nodes: list[Node]) -> None:
         """Prefer clean nodes to those that are still emptying, also if a later demand has them."""
@@ -304,26 +322,21 @@ class NodeSelector:
         self._take_from_unfinished_demands(lambda node: node.is_clean)
 
     def _take_from_unfinished_demands(self, is_suitable: Callable[[Node], bool]) -> None:
-        ledger = self.ledger
         for node in list(self.claims.unfinished_nodes) if self._count_missing_nodes() > 0 else ():
             if self._count_missing_nodes() <= 0:
                 return
-            if self.quotas.get(self.claims.get_pool(node), 0) <= 0 or not is_suitable(node):
-                continue
-            self.claims.remove_node(node)
-            pilot = ledger.get_reclaimable_pilot(node)
-            if isinstance(node.state, Granted) and node.state.end_time_s > self._get_ending_time():
-                if pilot:
-                    self._sources.pop(pilot, None)
-                    notice_s = pilot.record.spec.notice_s
-                    time_s = self._get_earliest_kill_time()
-                    self._take_victim(
-                        node,
-                        pilot,
-                        compute_kill_time(ledger.now_s, time_s, self.latest_kill_time_s, notice_s),
-                    )
-            else:
-                self._take_nodes([node])
+            has_quota = self.quotas.get(self.claims.get_pool(node), 0) > 0
+            if has_quota and node not in self._avoided_nodes and is_suitable(node):
+                self.claims.remove_node(node)
+                self._take_node_or_victim(node)
+
+    def _take_node_or_victim(self, node: Node) -> None:
+        if node.end_time_s <= self._get_ending_time():
+            self._take_nodes([node])
+        elif pilot := self.ledger.get_reclaimable_pilot(node):
+            self._sources.pop(pilot, None)
+            times_s = self.ledger.now_s, self._get_earliest_kill_time(), self.latest_kill_time_s
+            self._take_victim(node, pilot, compute_kill_time(*times_s, pilot.record.spec.notice_s))
 
     def _take_new_victims(self) -> float:
         """Return their expected waste."""

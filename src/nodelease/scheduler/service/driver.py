@@ -118,7 +118,10 @@ class LeaderDriver(ABC):
         self, output: Output, deliver: Callable[[Output], None], *, needs_commit: bool
     ) -> None:
         if output.records or output.deleted_keys or needs_commit:
-            await self._commit(*self.codec.encode_changes(output.records, output.deleted_keys))
+            changes = self.codec.encode_changes(output.records, output.deleted_keys)
+            if probes := output.take_probes():
+                deliver(probes)
+            await self._commit(*changes)
         deliver(output)
 
     async def _commit(self, puts: dict[str, bytes], deleted_keys: list[str]) -> None:

@@ -16,7 +16,6 @@ from nodelease.protocol.node import (
     NodeReport,
     Probe,
     ProbeUnacknowledged,
-    ProgramAnswer,
 )
 from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
 from nodelease.scheduler.core import Output
@@ -52,7 +51,6 @@ PeerKey = tuple[str, str]  # (role, name)
 class Peers:
     def __init__(self, clock: ClusterClock) -> None:
         self._clock = clock
-        self.program_answer_handlers: dict[int, Callable[[str, ProgramAnswer], None]] = {}  # By query id.
         self.unacknowledged_connections: set[PeerConnection] = set()  # Of `PeerSurvey`'s probes.
         self.on_isolation_check: Callable[[], None] = lambda: None  # Called after each step during one.
         self._announced_times_s: OrderedDict[PeerConnection, float] = OrderedDict()  # The oldest first.
@@ -97,12 +95,6 @@ class Peers:
 
     def select_handler(self, peer: Identity) -> Handler | None:
         return self._handlers.get(peer.role)
-
-    def send_to_agent(self, name: str, message: Message) -> None:
-        """Send a message that changes no state, and so waits for no commit."""
-        if connection := self._connections.get(("agent", name)):
-            self._greet_peer(connection)
-            connection.send(message)
 
     def create_standby(self) -> Standby:
         """Return an empty standby, which follows the agents' connections until `set_leader`."""
@@ -200,6 +192,8 @@ class Peers:
             elif connection and isinstance(message, Probe) and message.ack_timeout_s:
                 connection.send_probe(message)
             elif connection:
+                if isinstance(message, Probe) and message.program_query:  # It answers only its leader.
+                    self._greet_peer(connection)
                 connection.send(message, "allocation" if isinstance(message, Allocation) else None)
         self._send_grants()
         if self._unsent_grants:
@@ -270,9 +264,6 @@ class Peers:
             connection.close()
         elif isinstance(message, ProbeUnacknowledged) and message.nonce < 0:
             self.unacknowledged_connections.add(connection)
-        elif isinstance(message, ProgramAnswer):
-            if handle_answer := self.program_answer_handlers.get(message.query_id):
-                handle_answer(connection.peer.name, message)
         elif connection not in self._ungreeted:  # Otherwise the peer reports again after the announcement.
             self._dispatch_message(connection, hello, message)
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from nodelease.protocol.node import AgentToScheduler, ProgramAnswer
+from nodelease.protocol.node import AgentToScheduler
 from nodelease.transport.connection import Connection, Handler
 
 # Messages of one connection in 0.1 s. A handoff needs 3 from an agent, and at most 1 a node from a pilot.
@@ -20,7 +20,7 @@ def create_agent_handler(
     on_close: Callable[[Connection], None],
 ) -> Handler:
     return Handler(
-        AgentToScheduler | ProgramAnswer,
+        AgentToScheduler,
         on_open,
         on_message,
         on_close,

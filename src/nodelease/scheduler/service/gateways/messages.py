@@ -13,12 +13,11 @@ import struct
 from msgspec import Struct
 
 from nodelease.protocol.message import Command, Message
-from nodelease.protocol.node import AgentToScheduler, Grant, ProgramAnswer, SchedulerToAgent
+from nodelease.protocol.node import AgentToScheduler, Grant, SchedulerToAgent
 
 SOCKET_HEADER = struct.Struct("!Q")  # The serial number.
 MAX_BATCH_BYTES = 2**32 - 1
 
-AgentMessage = AgentToScheduler | ProgramAnswer
 Heartbeat = tuple[int, float, float | None]  # The serial number, and `clock_s` and `lease_until_s`.
 
 
@@ -42,7 +41,7 @@ class AgentOpened(Message):
 
 class FromAgent(Message):
     serial_number: int
-    message: AgentMessage
+    message: AgentToScheduler
 
 
 class AgentClosed(Message):

@@ -9,10 +9,9 @@ from typing import Protocol, cast
 from msgspec.structs import replace
 
 from nodelease.protocol.message import Command, Message
-from nodelease.protocol.node import Grant, NodeReport, Probe, RenewNode, SchedulerToAgent
+from nodelease.protocol.node import AgentToScheduler, Grant, NodeReport, Probe, RenewNode, SchedulerToAgent
 from nodelease.scheduler.service.gateways.messages import (
     AgentClosed,
-    AgentMessage,
     AgentOpened,
     CloseAgent,
     FromAgent,
@@ -57,7 +56,7 @@ class GatewayEnd:
             index.pop(serial_number, None)
         self._link.send(AgentClosed(serial_number))
 
-    def handle_agent_message(self, agent: PeerConnection, message: AgentMessage) -> None:
+    def handle_agent_message(self, agent: PeerConnection, message: AgentToScheduler) -> None:
         serial_number = agent.serial_number
         if not isinstance(message, NodeReport):
             self._link.send(FromAgent(serial_number, message))

@@ -1,0 +1,62 @@
+# Asking a node before it is reclaimed
+
+## Problem
+
+Release 0.5.0 fenced its victims first, and learned afterwards that one was of no use.
+
+- One node with an absent or hung mount failed 8 of 8 requests. It was free or had the youngest work, so each plan chose it. The
+  program check asked any 8 nodes, and returned at the first good answer.
+- With 4 of 75 victims stopped, a request took 650 ms instead of 130 ms, and with 4 cut off 210 ms. Their tasks died as soon as
+  they were reachable again.
+- Slow agents were quarantined like dead ones. A run with 4,000 real agents emptied 5 nodes for nobody, and on a starved host three
+  of ten requests for 99% of the nodes were refused after their kills.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Cache a successful check for 60 s | Gained 13 ms of 155 in a prototype, and learns nothing about the chosen nodes |
+| A dry-run plan for 10% more nodes in the HTTP route, and the first N answers win | The prototype cut stopped victims from 650 to 144 ms, and cost 2 to 22 ms without a fault. But each request is planned twice, all requests of a burst ask the same nodes, a race decides the victims, and a new leader does not ask again |
+| Exclude silent nodes through the demand's constraints | Not built. Admission would refuse a request for the whole machine after one late answer |
+| Quarantine silent nodes early | Not built. It is the fault to be removed, and it outdates every plan |
+| **The real plan names candidates, and its handoff asks them** | Chosen |
+
+## Design
+
+The plan is made once. Its victims stay `Owned`, are not stored, and their pilots know nothing. The probes leave before the commit
+that stores the request. When all have answered and nothing has changed, the same plan is applied. No node is reclaimed until the
+confirmed ones suffice for the request's minimum, which replaced the limit of N + 8 unanswered fences.
+
+**No spares are asked in advance.** A node that is 10 ms behind the others' latest answer becomes the plan's last choice, and the
+next cheapest is asked. That costs one more round trip in a fault, and nothing without one. The timeout is 0.25 s for an idle node,
+because a victim would replace it, and if many are silent. It is never below twice the median of the latest 15 round trips, and
+a leader whose timer was late first reads for as long again.
+
+**After its first answer a node is replaced only on TCP's evidence, or for the deadline.** A substitute is left a quarter of the
+window, or 5 s and two hook timeouts if that is more, and at most half. Before, it always got half, since it "may need as long
+again". But if the cause is common, half is too little as well, and otherwise an ordinary handoff suffices. The price: a node that
+never empties delays a request with a 60 s deadline by 44 s instead of 29 s.
+
+**The lookup** runs in a thread of one persistent child of the agent, with the user's file permissions. The loader's `--list` runs once for
+each binary, and later checks only open the libraries that it has named. A fork for each query cost a storm 0.7 ms a node although only 8 nodes were asked. Parsing
+`DT_NEEDED` instead would have to copy the loader's search, and each difference would reject a valid command.
+
+**A faulty node is quarantined, not drained,** because a drain kills its tasks. The command is a user's, so it takes two able nodes
+for each faulty one, and at most 5% of the cluster leave service.
+
+**`granted` waits for every rank,** except those whose nodes are quarantined after the commit. Late starts move the end time once,
+after the last start, where each used to send a Grant to every node.
+
+## Wrong guesses
+
+- Queue entries were to ask first too. But a backfilled job's slack can equal its victims' notice period, so 20 ms lost it the
+  start. They ask first only after a failure.
+- The first version asked a node again whenever the plan returned to it. With all agents 2 s behind, no answer was ever in time.
+  A late answer now confirms the node.
+- Quarantining a silent node for which there is no other seemed harmless, since nothing is killed. With slow agents, the request
+  then lost its nodes faster than it confirmed them.
+- Earliest deadline first let a waiting request displace an admitted advance notice after a failover, whose admission is not
+  stored. Inherited requests go by age.
+
+The commit that stores a request now precedes the one with its fences, so a handoff has three commits instead of two. The first overlaps the
+probes, but costs its full time on a slow disk.
