@@ -174,7 +174,8 @@ class Pool(Section, frozen=True, kw_only=True):
     max_nodes: Annotated[int, Meta(ge=1)]
     min_nodes: Annotated[int, Meta(ge=0)] = 0
     loan_partition: str | None = None  # Without it, the bridge does not read the batch system's plan.
-    urgent_partition: str | None = None  # Without it, an urgent request cannot name a batch script.
+    urgent_partition: str | None = None  # Of guaranteed holders, and of urgent batch scripts.
+    urgent_qos: str | None = None  # Of guaranteed holders, where a QOS decides on preemption.
     job_name: Annotated[str, Meta(pattern=r"^[\w.-]+$")] = "nodelease"  # The prefix of the bridge's jobs.
     submit_options: tuple[str, ...] = ()  # For each holder, such as an account.
     slots: Annotated[int, Meta(ge=1)] | None = None  # Default: the holder's CPUs.

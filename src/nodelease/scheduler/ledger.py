@@ -170,7 +170,9 @@ class Ledger:
                     self.run_summaries.update(((s.owner, s.user), s) for s in record.summaries)
                 case ReservationRecord():
                     self.reservations[record.spec.name] = record
-                    self.demands["reservation"][record.demand_id] = create_reservation_demand(record)
+                    self.demands["reservation"][record.demand_id] = create_reservation_demand(
+                        self.config, record
+                    )
                 case OfferRecord():
                     self.offer_outcomes[record.id] = record
         self.counters.epoch = max(self.counters.epoch, self.generation_base)

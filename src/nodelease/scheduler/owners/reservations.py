@@ -61,7 +61,7 @@ def create_reservation(ledger: Ledger, spec: ReservationSpec, unix_offset_s: flo
         )
     if len(ledger.reservations) >= MAX_RESERVATION_COUNT:
         raise RefusedError(f"the cluster already has {MAX_RESERVATION_COUNT} reservations; delete some")
-    demand = create_reservation_demand(record)
+    demand = create_reservation_demand(ledger.config, record)
     schedule = create_schedule(ledger, Scope.URGENT, [demand])
     if missing_count := schedule.reservations.book_reservation(demand):
         if ledger.count_unreported_nodes() >= missing_count:
@@ -73,7 +73,7 @@ def create_reservation(ledger: Ledger, spec: ReservationSpec, unix_offset_s: flo
         )
     record.sequence = ledger.issue_sequence()
     ledger.reservations[spec.name] = record
-    ledger.demands["reservation"][record.demand_id] = create_reservation_demand(record)
+    ledger.demands["reservation"][record.demand_id] = create_reservation_demand(ledger.config, record)
     ledger.save(record)
     ledger.record_event("reserved", None, detail=f"{record.demand_id}: {spec.nodes} nodes for {spec.user}")
     ledger.request_plan(f"{record.demand_id} was created", Scope.ALL)

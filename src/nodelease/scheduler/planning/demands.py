@@ -157,7 +157,7 @@ def create_urgent_demand(
     )
 
 
-def create_reservation_demand(record: ReservationRecord) -> Demand:
+def create_reservation_demand(config: SiteConfig, record: ReservationRecord) -> Demand:
     return Demand(
         record.demand_id,
         "reservation",
