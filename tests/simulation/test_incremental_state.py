@@ -1,5 +1,6 @@
 """Under random faults, what the leader keeps incrementally equals what a scan of all nodes gives."""
 
+import math
 from collections import Counter
 
 import msgspec
@@ -21,12 +22,17 @@ def describe_index(availability):
     groups = {
         group: nodes.by_kind for by_group in availability.groups.values() for group, nodes in by_group.items()
     }
+    columns = availability.cost_columns
+    arrays = columns.base_costs, columns.penalties, columns.busy_slots, columns.has_expected_ends
     costs = {
-        (owner, busy_slots): entries
-        for owner, lists in availability.cost_lists.items()
-        for busy_slots, entries in lists.items()
-        if entries
+        node: (
+            columns.owners.keys[columns.owner_ids[i]],
+            columns.kinds.keys[columns.kind_ids[i]],
+            [a[i] for a in arrays],
+        )
+        for node, i in columns.nodes.ids.items()
     }
+    assert (columns.base_costs < math.inf).sum() == len(costs)
     return groups, costs, availability.all_nodes.by_kind, availability.drained_victims
 
 

@@ -4,22 +4,19 @@ A plan reads groups and their counts, and reads single nodes only to choose amon
 """
 
 import math
-from bisect import bisect_left, insort
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Literal, NamedTuple, TypeVar
 
-from nodelease.protocol.allocation import NodeCost
+import numpy as np
+
 from nodelease.protocol.node import NodeDescription
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ownership.states import LOST_COMMAND, Clean, Granted
 from nodelease.scheduler.planning.constraints import Health, NodeKind
+from nodelease.scheduler.planning.cost_columns import CostColumns, Integers
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
-
-# While one victim frees its memory, all nodes of its request are idle. The cost index serves requests of
-# every size, so it assumes this many. See journal/heavy-victims.md.
-WAITING_NODE_COUNT = 20
 
 MAX_CACHED_PARTITION_COUNT = 8
 MAX_PENDING_KIND_COUNT = 1000
@@ -30,7 +27,6 @@ KeyT = TypeVar("KeyT")
 # reclaimable:     a pilot's, and no loan.
 # firm:            a command's or a loan, until `end_time_s`.
 Status = Literal["clean", "emptying", "reclaimable", "firm"]
-CostEntry = tuple[float, str, Node]  # The cost at time 0, the name, and the node.
 
 
 class Group(NamedTuple):
@@ -121,8 +117,7 @@ class _Position:
     kind: NodeKind
     group: Group
     nodes: NodeSet  # Of `group`.
-    cost_list: list[CostEntry] | None = None
-    cost_entry: CostEntry | None = None
+    cost_id: int = -1  # In `CostColumns`, if the node is reclaimable.
 
 
 class Availability:
@@ -134,9 +129,8 @@ class Availability:
             status: {} for status in ("clean", "emptying", "reclaimable", "firm")
         }
         self.kinds: dict[Node, NodeKind] = {}
-        # By owner and by busy slots: the reclaimable nodes, the cheapest first. A kill at time t costs
-        # `busy_slots * t` plus the cost at time 0, so the order within one list does not depend on t.
-        self.cost_lists: dict[str, dict[int, list[CostEntry]]] = {}
+        self.cost_columns = CostColumns()
+        self._pool_ids: dict[Partition, tuple[list[Pool], Integers]] = {}
         self.drained_victims: dict[Node, None] = {}  # The reclaimable nodes that have a drain.
         self.reclaimable_counter = KindCounter()  # Over all pilots.
         self._reclaimable_nodes: dict[str, NodeSet] = {}  # By owner.
@@ -154,10 +148,20 @@ class Availability:
             self._move_between_kinds(node, kind, None)
 
     def count_by_pool(self, nodes: Iterable[Node], partition: Partition) -> Counter[Pool]:
-        return Counter(partition[self.kinds[node]] for node in nodes)
+        return Counter(map(partition.__getitem__, map(self.kinds.__getitem__, nodes)))
 
     def get_reclaimable_nodes(self, owner: str) -> NodeSet:
         return self._reclaimable_nodes.get(owner, _NO_NODES)
+
+    def get_pool_ids(self, partition: Partition) -> tuple[list[Pool], Integers]:
+        """Return the pools of the kinds in `cost_columns`, and for each kind's id the index of its pool."""
+        if partition not in self._pool_ids:
+            if len(self._pool_ids) >= MAX_CACHED_PARTITION_COUNT:
+                self._pool_ids.clear()
+            ids: dict[Pool, int] = {}
+            pool_ids = [ids.setdefault(partition[kind], len(ids)) for kind in self.cost_columns.kinds.keys]
+            self._pool_ids[partition] = list(ids), np.array(pool_ids, np.intp)
+        return self._pool_ids[partition]
 
     def refresh(self) -> None:
         changed_nodes, self._changed_nodes = self._changed_nodes, {}
@@ -169,14 +173,16 @@ class Availability:
                 kind = position.kind
             else:
                 kind, position.description = self._update_kind(node, position.kind), node.description
-            if position is not None and kind is position.kind and group == position.group:
-                self._remove_cost(node, position)
-            else:
+            if position is None or kind is not position.kind or group != position.group:
                 if position is not None:
                     self._remove_from_group(node, position)
                 position = self._positions[node] = self._add_to_group(node, kind, group)
             if group.status == "reclaimable":
-                self._add_cost(node, position)
+                self.cost_columns.set_cost(position.cost_id, node)
+                if node.drain is not None:
+                    self.drained_victims[node] = None
+                elif self.drained_victims:
+                    self.drained_victims.pop(node, None)
 
     def _update_kind(self, node: Node, old_kind: NodeKind | None) -> NodeKind:
         if (kind := _get_kind(node)) != old_kind:
@@ -191,7 +197,11 @@ class Availability:
             self.all_nodes.remove_node(node, old_kind)
             if old_kind not in self.all_nodes.by_kind:
                 del self._interned_kinds[old_kind]
+                self.cost_columns.kinds.remove_key(old_kind)
         if kind is not None:
+            if kind not in self._interned_kinds:
+                self.cost_columns.kinds.get_id(kind)
+                self._pool_ids.clear()
             kind = self._interned_kinds.setdefault(kind, kind)
             self.all_nodes.add_node(node, kind)
         return kind
@@ -201,10 +211,12 @@ class Availability:
         if (nodes := groups.get(group)) is None:
             nodes = groups[group] = NodeSet()
         nodes.add_node(node, kind)
+        position = _Position(node.description, kind, group, nodes)
         if group.status == "reclaimable":
             self._reclaimable_nodes[group.owner or ""] = nodes
             self.reclaimable_counter.add_count(kind, 1)
-        return _Position(node.description, kind, group, nodes)
+            position.cost_id = self.cost_columns.add_node(node, group.owner or "", kind)
+        return position
 
     def _remove_from_group(self, node: Node, position: _Position) -> None:
         group, nodes = position.group, position.nodes
@@ -212,36 +224,12 @@ class Availability:
         if not nodes.size:
             del self.groups[group.status][group]
         if group.status == "reclaimable":
-            self._remove_cost(node, position)
+            self.cost_columns.remove_node(node)
+            self.drained_victims.pop(node, None)
             self.reclaimable_counter.add_count(position.kind, -1)
             if group.owner and not nodes.size:
-                del self.cost_lists[group.owner], self._reclaimable_nodes[group.owner]
-
-    def _add_cost(self, node: Node, position: _Position) -> None:
-        if node.drain is not None:
-            self.drained_victims[node] = None
-        cost = node.cost
-        busy_slots = cost.busy_slots if cost else 0
-        entry = (
-            compute_penalty(node, cost) - cost.start_time_sum_s if cost and busy_slots else 0.0,
-            node.name,
-            node,
-        )
-        cost_list = self.cost_lists.setdefault(position.group.owner or "", {}).setdefault(busy_slots, [])
-        insort(cost_list, entry)
-        position.cost_list, position.cost_entry = cost_list, entry
-
-    def _remove_cost(self, node: Node, position: _Position) -> None:
-        if position.cost_list is not None and position.cost_entry is not None:
-            del position.cost_list[bisect_left(position.cost_list, position.cost_entry[:2])]
-            self.drained_victims.pop(node, None)
-
-
-def compute_penalty(node: Node, cost: NodeCost) -> float:
-    """Return the slot-seconds that rank a busy node as a victim, besides the work that it would lose."""
-    if node.report is None or not node.report.teardown_ms:
-        return cost.penalty_s
-    return cost.penalty_s + WAITING_NODE_COUNT * node.description.slots * node.report.teardown_ms / 1000
+                del self._reclaimable_nodes[group.owner]
+                self.cost_columns.owners.remove_key(group.owner)
 
 
 def _has_usable_kind(node: Node, position: _Position) -> bool:

@@ -1,13 +1,17 @@
 """Which nodes the plan that is being made has given away, and what each pilot can still lose."""
 
+import functools
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
 
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.planning.availability import CostEntry
+from nodelease.scheduler.planning.cost_columns import Floats
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 
 
@@ -18,7 +22,15 @@ class Source:
     pilot: Pilot
     max_count: int
     max_counts: PoolCounts
-    candidate_count: int = 0  # Its nodes in the pools of `max_counts`.
+
+
+class PilotColumns(NamedTuple):
+    """Each has one item for each id of `CostColumns.owners`."""
+
+    pilots: list[Pilot | None]  # None if it does not run.
+    notices_s: Floats
+    # Costs are not stored. Until a pilot reports them, each of its nodes may have a task as old as the pilot.
+    unreported_costs: Floats
 
 
 class Claims:
@@ -29,12 +41,26 @@ class Claims:
         self.demand_ids: dict[Node, str] = {}
         self.unfinished_nodes: dict[Node, None] = {}
         self._victim_counts: dict[Pilot, Counter[Pool]] = defaultdict(Counter)
-        self._claimed_prefix_lengths: dict[int, int] = {}  # By the id of a cost list.
+        self._cost_ids = ledger.availability.cost_columns.nodes.ids
+        # By those ids: whether the node is in `demand_ids`.
+        self.victim_mask = np.zeros(len(ledger.availability.cost_columns.base_costs), bool)
         # By the id of a set of nodes: those that are not read yet, and those that were unclaimed when read.
         self._scans: dict[int, tuple[Iterator[Node], dict[Node, None]]] = {}
         self._skipped_nodes: dict[
             Node, dict[Node, None]
         ] = {}  # With the scan's nodes, to which each returns.
+
+    @functools.cached_property
+    def pilot_columns(self) -> PilotColumns:
+        ledger = self._ledger
+        owners = ledger.availability.cost_columns.owners.keys
+        pilots = [ledger.running_pilots.get(owner.removeprefix("pilot:")) for owner in owners]
+        notices_s = [pilot.record.spec.notice_s if pilot else 0.0 for pilot in pilots]
+        ages_s = [
+            ledger.now_s - (pilot.record.start_time_s or 0.0) if pilot and pilot.has_unknown_costs else 0.0
+            for pilot in pilots
+        ]
+        return PilotColumns(pilots, np.array(notices_s), np.array(ages_s))
 
     def get_pool(self, node: Node) -> Pool:
         return self._partition[self._ledger.availability.kinds[node]]
@@ -46,6 +72,16 @@ class Claims:
         self.demand_ids[node] = demand_id
         if pilot := self._ledger.get_reclaimable_pilot(node):
             self._victim_counts[pilot][self.get_pool(node)] += 1
+            self.victim_mask[self._cost_ids[node]] = True
+
+    def add_victims(
+        self, nodes: Collection[Node], counts: Mapping[Pilot, PoolCounts], demand_id: str
+    ) -> None:
+        """Add reclaimable `nodes`, of which each pilot has `counts`."""
+        self.demand_ids.update(zip(nodes, itertools.repeat(demand_id)))
+        self._set_mask(nodes, is_claimed=True)
+        for pilot, pool_counts in counts.items():
+            self._victim_counts[pilot].update(pool_counts)
 
     def remove_node(self, node: Node) -> None:
         del self.demand_ids[node]
@@ -54,12 +90,13 @@ class Claims:
             read_nodes[node] = None
         if pilot := self._ledger.get_reclaimable_pilot(node):
             self._victim_counts[pilot][self.get_pool(node)] -= 1
-            self._claimed_prefix_lengths.clear()
+            self.victim_mask[self._cost_ids[node]] = False
 
     def hide_nodes(self, nodes: Iterable[Node]) -> list[Node]:
         """Make `nodes` look claimed until `reveal_nodes`, and return those that were not."""
         hidden_nodes = sorted((node for node in nodes if node not in self.demand_ids), key=lambda n: n.name)
         self.demand_ids.update(dict.fromkeys(hidden_nodes, ""))
+        self._set_mask(hidden_nodes, is_claimed=True)
         return hidden_nodes
 
     def reveal_nodes(self, nodes: list[Node]) -> None:
@@ -67,7 +104,11 @@ class Claims:
             del self.demand_ids[node]
             if (read_nodes := self._skipped_nodes.pop(node, None)) is not None:
                 read_nodes[node] = None
-            self._claimed_prefix_lengths.clear()
+        self._set_mask(nodes, is_claimed=False)
+
+    def _set_mask(self, nodes: Iterable[Node], *, is_claimed: bool) -> None:
+        if ids := [index for index in map(self._cost_ids.get, nodes) if index is not None]:
+            self.victim_mask[ids] = is_claimed
 
     def iterate_unclaimed_nodes(self, nodes: dict[Node, None]) -> Iterator[Node]:
         """A claimed node is read once, so that a demand does not scan the nodes of all before it."""
@@ -81,14 +122,6 @@ class Claims:
             else:
                 read_nodes[node] = None
                 yield node
-
-    def skip_claimed_entries(self, entries: list[CostEntry]) -> Iterator[CostEntry]:
-        """Start at the first unclaimed node, so that a demand does not scan the victims of all before it."""
-        index = self._claimed_prefix_lengths.get(id(entries), 0)
-        while index < len(entries) and entries[index][2] in self.demand_ids:
-            index += 1
-        self._claimed_prefix_lengths[id(entries)] = index
-        return map(entries.__getitem__, range(index, len(entries)))
 
     def list_previous_nodes(self, demand_id: str) -> list[Node]:
         """Return the nodes that the previous plan gave to the demand, unless this one has given them away."""

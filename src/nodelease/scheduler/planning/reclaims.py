@@ -75,11 +75,11 @@ def _assign_victims(
             claims.add_node(node, demand.id)
     if count := sum(source.max_count for source in sources):
         quotas = {pool: count for source in sources for pool in source.max_counts}
-        times_s = now_s, now_s + min_grace_s, now_s + ledger.policy.reclaim_grace_s
-        search = VictimSearch(ledger.availability, plan.partition, sources, quotas, claims, *times_s)
-        for node, kill_time_s in search.select_victims(count).kill_times_s.items():
-            kill_times_s[node] = kill_time_s
-            claims.add_node(node, demand.id)
+        other_pilots = (pilot for pilot in ledger.running_pilots.values() if pilot not in sources_by_pilot)
+        search = VictimSearch(ledger, plan.partition, claims, quotas, sources_by_pilot.get, other_pilots)
+        victims = search.select_victims(count, now_s + min_grace_s, now_s + ledger.policy.reclaim_grace_s)
+        kill_times_s.update(victims.kill_times_s)
+        claims.add_victims(victims.kill_times_s, victims.counts, demand.id)
 
 
 class SurplusBalancer:
@@ -186,7 +186,8 @@ class SurplusBalancer:
             or "grow" in pilot.declined_kinds
         ):
             return False
-        return self._has_lasting_backlog(pilot)
+        # A new leader knows from the stored reclaims that the backlog has lasted.
+        return create_growth_demand(pilot).id in self._ledger.handoffs or self._has_lasting_backlog(pilot)
 
     def _has_lasting_backlog(self, pilot: Pilot) -> bool:
         due_time_s = pilot.backlog_time_s + self._ledger.policy.idle_release_s

@@ -14,7 +14,6 @@ from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.lateness import get_late_time, get_slow_time
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
 from nodelease.scheduler.planning.results import NO_KILL, Assignment, Plan
-from nodelease.scheduler.planning.shortlist import select_victims
 from nodelease.scheduler.planning.timeline import ENDING_TOLERANCE_S, Timeline
 from nodelease.scheduler.planning.victims import VictimSearch, compute_kill_time
 
@@ -347,21 +346,28 @@ class NodeSelector:
             time_s for node, time_s in self._kill_times_s.items() if node.owner and time_s != NO_KILL
         )
         search = VictimSearch(
-            ledger.availability,
+            ledger,
             self.plan.partition,
-            [],
-            self.quotas,
             self.claims,
-            ledger.now_s,
+            self.quotas,
+            self._get_source,
+            self.timeline.list_exempt_pilots(),
+        )
+        victims = search.select_victims(
+            self._count_missing_nodes(),
             max(self._get_earliest_kill_time(), max(kept_times_s, default=-math.inf)),
             self.latest_kill_time_s,
             sum(node.description.slots for node in self._kill_times_s),
         )
-        victims = select_victims(search, self._count_missing_nodes(), ledger.running_pilots, self._get_source)
         if self._take_ending_nodes(victims.kill_times_s):
             return self._take_new_victims()
-        for node, kill_time_s in victims.kill_times_s.items():
-            self._take_node(node, kill_time_s)
+        self.claims.add_victims(victims.kill_times_s, victims.counts, self.demand.id)
+        self._kill_times_s.update(victims.kill_times_s)
+        for counts in victims.counts.values():
+            for pool, count in counts.items():
+                self.quotas[pool] -= count
+        for node, time_s in victims.kill_times_s.items() if self.demand.kind == "entry" else ():
+            self._kill_times_s[node] = max(time_s, self._get_notice_end_time(node))
         self._sources.clear()
         return victims.waste_slot_s
 

@@ -64,6 +64,10 @@ class Timeline:
         allowances = ((pilot, self.get_allowance(pilot)) for pilot in self._ledger.running_pilots.values())
         return {pilot: allowance for pilot, allowance in allowances if allowance}
 
+    def list_exempt_pilots(self) -> list[Pilot]:
+        """Return those that can lose no node."""
+        return [pilot for pilot, allowance in self._floor_allowances.items() if not allowance]
+
     def get_allowance(self, pilot: Pilot) -> PoolCounts:
         allowance = self._floor_allowances.get(pilot)
         return self._count_reclaimable_nodes(pilot) if allowance is None else allowance

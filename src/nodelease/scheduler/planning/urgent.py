@@ -148,11 +148,10 @@ class RequestPlanner:
         )
         if self._now_s >= end_time_s or demand.id == DRY_RUN_ID:
             return False
-        pilots, cost_lists = ledger.running_pilots.values(), ledger.availability.cost_lists
-        idle_count = sum(
-            len(cost_lists.get(p.owner, {}).get(0, ())) for p in pilots if not p.has_unknown_costs
-        )
-        if idle_count >= demand.node_count or not any(pilot.has_unknown_costs for pilot in pilots):
+        pilots = ledger.running_pilots.values()
+        owners = [pilot.owner for pilot in pilots if not pilot.has_unknown_costs]
+        columns = ledger.availability.cost_columns
+        if len(owners) == len(pilots) or columns.count_idle_nodes(owners) >= demand.node_count:
             return False
         self._plan.limit_validity(demand, self._now_s, end_time_s)
         return True

@@ -1,41 +1,42 @@
 """Which of the pilots' nodes a demand takes, and when, so that the least work is lost."""
 
-import heapq
-import itertools
 import math
-from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
+import numpy as np
+
 from nodelease.scheduler.entities import Node, Pilot
-from nodelease.scheduler.planning.availability import Availability, CostEntry, compute_penalty
+from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.planning.claims import Claims, Source
+from nodelease.scheduler.planning.cost_columns import MAX_COST_SLOT_S, Floats, Integers
 from nodelease.scheduler.planning.pools import Partition, PoolCounts
 
 GRACE_FRACTIONS = (0.125, 0.25, 0.5, 1.0)  # Of the remaining grace: the kill times that are compared.
 MIN_WAITING_GAIN = 0.1  # A later kill time must save this fraction of the cost.
 SAMPLE_NODE_COUNT = 400  # Kill times are compared on about this many nodes.
-CANDIDATES_PER_VICTIM = 16  # For a later kill time, which the cost index does not cover, beyond the sample.
-MAX_SPARSE_FRACTION = 0.25  # If less of a pilot's nodes suit a demand, they are sorted without the index.
+CANDIDATES_PER_VICTIM = 16  # Beyond the sample: the nodes whose tasks' expected ends are read.
+MAX_READ_NODE_COUNT = 10_000  # Of those. It bounds the duration of a search.
+EXTRA_BATCH_NODE_COUNT = 64  # A search sorts twice the nodes that it lacks, and this many more.
 
 
 @dataclass(slots=True)
 class Victims:
     planned_time_s: float  # A pilot's notice period can put a node's SIGKILL after it.
     kill_times_s: dict[Node, float] = field(default_factory=dict)
+    counts: dict[Pilot, PoolCounts] = field(default_factory=dict)
     waste_slot_s: float = 0.0
     cost_slot_s: float = 0.0  # The waste and the nodes' penalties.
-    max_cost_slot_s: float = 0.0  # Of one node.
 
 
 @dataclass(slots=True, eq=False)
-class _Stream:
-    """Candidates of one source, the cheapest first. Each costs its entry's value plus `offset_slot_s`."""
+class _Tally:
+    """What one search has taken from a pilot."""
 
     source: Source
-    entries: Iterator[CostEntry]
-    offset_slot_s: float
-    kill_time_s: float
+    fair_count: float
+    count: int = 0
+    counts: PoolCounts = field(default_factory=dict)
 
 
 def compute_kill_time(now_s: float, kill_time_s: float, latest_s: float, notice_s: float) -> float:
@@ -43,190 +44,190 @@ def compute_kill_time(now_s: float, kill_time_s: float, latest_s: float, notice_
     return max(kill_time_s, min(now_s + notice_s, latest_s))
 
 
-@dataclass(slots=True)
 class VictimSearch:
-    availability: Availability
-    partition: Partition
-    sources: list[Source]
-    quotas: PoolCounts  # Over all sources.
-    claims: Claims
-    now_s: float
-    earliest_time_s: float
-    latest_time_s: float
-    idle_slot_count: int = 0  # Of other nodes that wait for the same handoff.
+    def __init__(
+        self,
+        ledger: Ledger,
+        partition: Partition,
+        claims: Claims,
+        quotas: PoolCounts,
+        get_source: Callable[[Pilot], Source | None],
+        excluded_pilots: Iterable[Pilot] = (),
+    ) -> None:
+        """`quotas` hold over all sources. `excluded_pilots` are those that are known to have no source."""
+        self._ledger, self._partition, self._claims, self._quotas = ledger, partition, claims, quotas
+        self._get_source, self._now_s = get_source, ledger.now_s
+        self._columns = columns = ledger.availability.cost_columns
+        self._pools, pool_ids = ledger.availability.get_pool_ids(partition)
+        self._pool_ids = pool_ids  # By kind.
+        is_candidate = columns.base_costs < math.inf
+        is_suitable = np.array([quotas.get(pool, 0) > 0 for pool in self._pools], bool)[pool_ids]
+        if not is_suitable.all():
+            is_candidate &= is_suitable[columns.kind_ids]
+        if owners := [pilot.owner for pilot in excluded_pilots]:
+            is_candidate &= ~columns.match_owners(map(columns.owners.ids.get, owners))
+        self._total_count = int(np.count_nonzero(is_candidate))
+        self._is_candidate = is_candidate > claims.victim_mask
 
-    def select_victims(self, count: int) -> Victims:
-        """Choose at most `count` nodes, and a kill time from `earliest_time_s` to `latest_time_s`."""
-        for source in self.sources:
-            counts = self.availability.get_reclaimable_nodes(source.pilot.owner).count_by_pool(self.partition)
-            source.candidate_count = sum(counts.get(pool, 0) for pool in source.max_counts)
-        total_count = sum(source.candidate_count for source in self.sources)
-        stride = math.ceil(total_count / (CANDIDATES_PER_VICTIM * count + SAMPLE_NODE_COUNT)) or 1
-        if self.earliest_time_s <= self.now_s:
-            victims = self._pick_cheapest(self._open_indexed_streams(), count, self.earliest_time_s)
-        else:
-            victims = self._select_at(self.earliest_time_s, count, stride)
-        if self.latest_time_s <= self.earliest_time_s or not victims.cost_slot_s:
+    def select_victims(
+        self, count: int, earliest_time_s: float, latest_time_s: float, idle_slot_count: int = 0
+    ) -> Victims:
+        """Choose at most `count` nodes, and a kill time from `earliest_time_s` to `latest_time_s`.
+
+        `idle_slot_count` is that of the other nodes that wait for the same handoff.
+        """
+        self._earliest_time_s, self._latest_time_s = earliest_time_s, latest_time_s
+        self._count, self._idle_slot_count = count, idle_slot_count
+        if not self._total_count:
+            return Victims(earliest_time_s)
+        victims = self._select_at(earliest_time_s)
+        if latest_time_s <= earliest_time_s or not victims.cost_slot_s:
             return victims
-        sample_stride = math.ceil(total_count / SAMPLE_NODE_COUNT)
-        sample = self._list_candidates(sample_stride)
-        if not any(node.cost and node.cost.expected_ends for nodes in sample.values() for node in nodes):
+        if not (self._is_candidate & self._columns.has_expected_ends).any():
             return victims
-        scale = max(1.0, total_count / SAMPLE_NODE_COUNT)
         best = None
+        sample = np.flatnonzero(self._is_candidate)[:: math.ceil(self._total_count / SAMPLE_NODE_COUNT)]
+        scale = max(1.0, self._total_count / SAMPLE_NODE_COUNT)
         for fraction in (0.0, *GRACE_FRACTIONS):
-            time_s = self.earliest_time_s + fraction * (self.latest_time_s - self.earliest_time_s)
-            trial = self._pick_cheapest(self._open_streams(sample, time_s), count, time_s, scale)
+            time_s = earliest_time_s + fraction * (latest_time_s - earliest_time_s)
+            trial = self._pick_cheapest(sample, self._compute_costs(sample, time_s), time_s, scale)
             best = trial if best is None else _prefer_earlier(best, trial)
-        if best is None or best.planned_time_s == self.earliest_time_s:
+        if best is None or best.planned_time_s == earliest_time_s:
             return victims
-        return _prefer_earlier(victims, self._select_at(best.planned_time_s, count, stride))
+        return _prefer_earlier(victims, self._select_at(best.planned_time_s))
 
-    def _select_at(self, time_s: float, count: int, stride: int) -> Victims:
-        victims = self._pick_cheapest(
-            self._open_streams(self._list_candidates(stride), time_s), count, time_s
+    def _select_at(self, time_s: float) -> Victims:
+        costs = self._compute_costs(slice(None), time_s)
+        return self._pick_cheapest(None, np.where(self._is_candidate, costs, math.inf), time_s)
+
+    def _get_kill_times(self, time_s: float) -> Floats:
+        """Return them by the id of the owner."""
+        notice_end_times_s = self._now_s + self._claims.pilot_columns.notices_s
+        return np.maximum(time_s, np.minimum(notice_end_times_s, self._latest_time_s))
+
+    def _compute_costs(self, ids: Integers | slice, time_s: float) -> Floats:
+        """Return what a kill at `time_s`, or after a longer notice, costs on each node of `ids`."""
+        columns, pilots, kill_times_s = (
+            self._columns,
+            self._claims.pilot_columns,
+            self._get_kill_times(time_s),
         )
-        return (
-            victims
-            if len(victims.kill_times_s) == count or stride == 1
-            else self._select_at(time_s, count, 1)
-        )
-
-    def _get_kill_time(self, pilot: Pilot, time_s: float) -> float:
-        return compute_kill_time(self.now_s, time_s, self.latest_time_s, pilot.record.spec.notice_s)
-
-    def _estimate_unreported_cost(self, pilot: Pilot) -> float:
-        """Costs are not stored. Until a pilot reports them, each node may have a task as old as the pilot."""
-        return self.now_s - (pilot.record.start_time_s or 0.0) if pilot.has_unknown_costs else 0.0
-
-    def _list_sparse_nodes(self, source: Source) -> list[Node] | None:
-        nodes = self.availability.get_reclaimable_nodes(source.pilot.owner)
-        if source.candidate_count >= MAX_SPARSE_FRACTION * nodes.size:
-            return None
-        kinds = (kind for kind in nodes.by_kind if self.partition[kind] in source.max_counts)
-        return [node for kind in kinds for node in nodes.by_kind[kind]]
-
-    def _list_candidates(self, stride: int) -> dict[Source, list[Node]]:
-        """Return every `stride`th node of the sources, by rising cost within each."""
-        candidates, skipped_count = {}, 0
-        for source in self.sources:
-            nodes = self._list_sparse_nodes(source)
-            if nodes is None:
-                nodes = []
-                for entries in self.availability.cost_lists[source.pilot.owner].values():
-                    nodes += [entry[2] for entry in entries[skipped_count::stride]]
-                    skipped_count = (skipped_count - len(entries)) % stride
-            else:
-                nodes = nodes[::stride]
-            candidates[source] = nodes
-        return candidates
-
-    def _open_indexed_streams(self) -> list[_Stream]:
-        streams = []
-        for source in self.sources:
-            if (nodes := self._list_sparse_nodes(source)) is not None:
-                streams += self._open_streams({source: nodes}, self.earliest_time_s)
-                continue
-            busy_time_s = self._get_kill_time(source.pilot, self.earliest_time_s)
-            for busy_slots, entries in self.availability.cost_lists[source.pilot.owner].items():
-                time_s = busy_time_s if busy_slots else self.earliest_time_s
-                candidates = self.claims.skip_claimed_entries(entries)
-                offset_slot_s = busy_slots * time_s + self._estimate_unreported_cost(source.pilot)
-                streams.append(_Stream(source, candidates, offset_slot_s, busy_time_s))
-        return streams
-
-    def _open_streams(self, candidates: dict[Source, list[Node]], time_s: float) -> list[_Stream]:
-        streams = []
-        for source, nodes in candidates.items():
-            kill_time_s, notice_s = (
-                self._get_kill_time(source.pilot, time_s),
-                source.pilot.record.spec.notice_s,
-            )
-            entries = [
-                (
-                    cost.estimate_waste(self.now_s, kill_time_s, notice_s) + compute_penalty(node, cost),
-                    node.name,
-                    node,
-                )
-                if (cost := node.cost) and cost.busy_slots
-                else (0.0, node.name, node)
-                for node in nodes
+        owner_ids = columns.owner_ids[ids]
+        is_uniform = kill_times_s.min() == kill_times_s.max()
+        costs = columns.busy_slots[ids] * (kill_times_s[0] if is_uniform else kill_times_s[owner_ids])
+        costs += columns.base_costs[ids]
+        if time_s > self._now_s:
+            all_ids = np.arange(len(costs)) if isinstance(ids, slice) else ids
+            indexes = np.flatnonzero(self._is_candidate[ids] & columns.has_expected_ends[ids])
+            read_count = min(CANDIDATES_PER_VICTIM * self._count + SAMPLE_NODE_COUNT, MAX_READ_NODE_COUNT)
+            indexes = indexes[:: math.ceil(len(indexes) / read_count) or 1]
+            nodes, owners = map(columns.nodes.keys.__getitem__, all_ids[indexes].tolist()), owner_ids[indexes]
+            terms = zip(nodes, kill_times_s[owners].tolist(), pilots.notices_s[owners].tolist(), strict=True)
+            wastes = [
+                node.cost.estimate_waste(self._now_s, kill_time_s, notice_s) if node.cost else 0.0
+                for node, kill_time_s, notice_s in terms
             ]
-            entries.sort()
-            offset_slot_s = self._estimate_unreported_cost(source.pilot)
-            streams.append(_Stream(source, iter(entries), offset_slot_s, kill_time_s))
-        return streams
+            costs[indexes] = columns.penalties[all_ids[indexes]] + np.fmin(wastes, MAX_COST_SLOT_S)
+        if pilots.unreported_costs.any():
+            costs += pilots.unreported_costs[owner_ids]
+        return costs
+
+    def _create_tally(self, owner_id: int) -> _Tally | None:
+        """While other pilots can give nodes, each keeps half of what a proportional shrink would leave it."""
+        pilot = self._claims.pilot_columns.pilots[owner_id]
+        if pilot is None or (source := self._get_source(pilot)) is None:
+            return None
+        counts = self._ledger.availability.get_reclaimable_nodes(pilot.owner).count_by_pool(self._partition)
+        fair_fraction = (1 + self._count / self._total_count) / 2
+        return _Tally(source, fair_fraction * sum(counts.get(pool, 0) for pool in source.max_counts))
 
     def _pick_cheapest(
-        self, streams: list[_Stream], count: int, time_s: float, scale: float = 1.0
+        self, ids: Integers | None, costs: Floats, time_s: float, scale: float = 1.0
     ) -> Victims:
-        """While other pilots can give nodes, each keeps half of what a proportional shrink would leave it.
+        """Choose among `ids`, or all nodes, by `costs`. If they are one in `scale`, so is every count."""
+        columns = self._columns
+        owner_ids = columns.owner_ids if ids is None else columns.owner_ids[ids]
+        kind_ids = columns.kind_ids if ids is None else columns.kind_ids[ids]
+        tallies: dict[int, _Tally | None] = {}
+        quotas = [math.ceil(self._quotas.get(pool, 0) / scale) for pool in self._pools]
+        count, picked = math.ceil(self._count / scale), list[int]()
 
-        If the streams have one in `scale` nodes, every count is divided by `scale`.
-        """
-        total_count = sum(source.candidate_count for source in self.sources)
-        fair_fraction = (1 + count / max(total_count, 1)) / 2
-        taken_counts: Counter[object] = Counter()  # By source, by pool, and by both.
-        costs: dict[Node, tuple[float, float]] = {}  # The cost and the kill time.
-
-        def pick_nodes(
-            entries: Iterable[tuple[float, str, Node, _Stream]], unfair: list[_Stream] | None
-        ) -> None:
-            heap = list(entries)
-            heapq.heapify(heap)
-            while heap and len(costs) * scale < count:
-                cost_slot_s, name, node, stream = heapq.heappop(heap)
-                source, pool = stream.source, self.partition[self.availability.kinds[node]]
-                source_count = taken_counts[source] * scale
-                if source_count >= source.max_count:
+        def pick_nodes(indexes: Integers, *, is_fair: bool) -> None:
+            """Take each pilot's nodes in the order of `indexes`, as far as every limit allows."""
+            pool_ids = self._pool_ids[kind_ids[indexes]].tolist()
+            rows = indexes.tolist(), costs[indexes].tolist(), owner_ids[indexes].tolist(), pool_ids
+            for index, cost, owner_id, pool_id in zip(*rows, strict=True):
+                if owner_id not in tallies:
+                    tallies[owner_id] = self._create_tally(owner_id)
+                if (tally := tallies[owner_id]) is None or quotas[pool_id] <= 0:
                     continue
+                source, pool = tally.source, self._pools[pool_id]
+                pool_count = tally.counts.get(pool, 0)
                 if (
-                    unfair is not None
-                    and cost_slot_s > 0
-                    and source_count >= fair_fraction * source.candidate_count
+                    tally.count * scale < source.max_count
+                    and pool_count * scale < source.max_counts.get(pool, 0)
+                    and not (is_fair and cost > 0 and tally.count * scale >= tally.fair_count)
                 ):
-                    stream.entries = itertools.chain(
-                        [(cost_slot_s - stream.offset_slot_s, name, node)], stream.entries
-                    )
-                    unfair.append(stream)
-                    continue
-                if (
-                    taken_counts[pool] * scale < self.quotas.get(pool, 0)
-                    and taken_counts[source, pool] * scale < source.max_counts.get(pool, 0)
-                    and node not in self.claims.demand_ids
-                ):
-                    for key in (source, pool, (source, pool)):
-                        taken_counts[key] += 1
-                    costs[node] = (cost_slot_s, stream.kill_time_s)
-                if entry := next(stream.entries, None):
-                    heapq.heappush(heap, (entry[0] + stream.offset_slot_s, entry[1], entry[2], stream))
+                    tally.count, tally.counts[pool] = tally.count + 1, pool_count + 1
+                    quotas[pool_id] -= 1
+                    picked.append(index)
+                    if len(picked) == count:
+                        return
 
-        unfair_streams: list[_Stream] = []
-        pick_nodes(_iterate_heads(streams), unfair_streams)
-        pick_nodes(_iterate_heads(unfair_streams), None)
-        return self._sum_costs(costs, time_s, scale)
+        for is_fair in (True, False):
+            unread_costs, batch_count = costs, EXTRA_BATCH_NODE_COUNT
+            if picked and len(picked) < count:
+                unread_costs = costs.copy()
+                unread_costs[picked] = math.inf
+            while len(picked) < count:
+                batch_count = 2 * (batch_count + count - len(picked))
+                if not len(batch := _list_cheapest(unread_costs, batch_count)):
+                    break
+                pick_nodes(batch, is_fair=is_fair)
+                if len(picked) < count:  # The next batch has no node of a pilot or a pool that is used up.
+                    full_ids = [
+                        i for i, t in tallies.items() if t is None or t.count * scale >= t.source.max_count
+                    ]
+                    is_full = columns.match_owners(full_ids)[slice(None) if ids is None else ids]
+                    is_full |= (np.array(quotas) <= 0)[self._pool_ids][kind_ids]
+                    unread_costs = np.where(is_full, math.inf, unread_costs)
+                    unread_costs[batch] = math.inf
+        indexes = np.array(picked, np.intp)
+        victims = self._sum_costs(indexes if ids is None else ids[indexes], costs[indexes], time_s, scale)
+        victims.counts = {tally.source.pilot: tally.counts for tally in tallies.values() if tally}
+        return victims
 
-    def _sum_costs(self, costs: dict[Node, tuple[float, float]], time_s: float, scale: float) -> Victims:
-        victims = Victims(time_s, {node: kill_time_s for node, (_, kill_time_s) in costs.items()})
-        victims.max_cost_slot_s = max((cost_slot_s for cost_slot_s, _ in costs.values()), default=0.0)
-        busy_costs = [(node, node.cost, *costs[node]) for node in costs if node.cost and node.cost.busy_slots]
-        ready_time_s = max((kill_time_s for *_, kill_time_s in busy_costs), default=time_s)
-        free_slot_count = self.idle_slot_count / scale + sum(node.description.slots for node in costs)
-        for node, cost, cost_slot_s, kill_time_s in busy_costs:
-            cost_slot_s += cost.busy_slots * (ready_time_s - kill_time_s)  # It idles until the last kill.
-            victims.cost_slot_s += cost_slot_s
-            victims.waste_slot_s += max(cost_slot_s - compute_penalty(node, cost), 0.0)
-            free_slot_count -= cost.busy_slots
-        idle_slot_s = free_slot_count * (time_s - self.earliest_time_s)
-        victims.cost_slot_s += idle_slot_s
-        victims.waste_slot_s += idle_slot_s
+    def _sum_costs(self, ids: Integers, costs: Floats, time_s: float, scale: float) -> Victims:
+        columns = self._columns
+        kill_times_s, busy_slots = (
+            self._get_kill_times(time_s)[columns.owner_ids[ids]],
+            columns.busy_slots[ids],
+        )
+        nodes = map(columns.nodes.keys.__getitem__, ids.tolist())
+        victims = Victims(time_s, dict(zip(nodes, kill_times_s.tolist(), strict=True)))
+        is_busy = busy_slots > 0
+        ready_time_s = kill_times_s[is_busy].max(initial=time_s)
+        costs = (costs + busy_slots * (ready_time_s - kill_times_s))[
+            is_busy
+        ]  # Each idles until the last kill.
+        idle_slot_s = 0.0
+        if time_s > self._earliest_time_s:
+            slot_count = self._idle_slot_count / scale + sum(
+                n.description.slots for n in victims.kill_times_s
+            )
+            idle_slot_s = (slot_count - float(busy_slots.sum())) * (time_s - self._earliest_time_s)
+        victims.cost_slot_s = float(costs.sum()) + idle_slot_s
+        victims.waste_slot_s = float((costs - columns.penalties[ids][is_busy]).clip(0.0).sum()) + idle_slot_s
         return victims
 
 
-def _iterate_heads(streams: list[_Stream]) -> Iterator[tuple[float, str, Node, _Stream]]:
-    for stream in streams:
-        if entry := next(stream.entries, None):
-            yield entry[0] + stream.offset_slot_s, entry[1], entry[2], stream
+def _list_cheapest(costs: Floats, count: int) -> Integers:
+    """Return the indexes of about `count` finite `costs`, and of all that are lower, by rising cost."""
+    stride = max(1, count // 16) if len(costs) > 16 * count else 1
+    sample, rank = costs[::stride], count // stride
+    limit = np.partition(sample, rank)[rank] if rank < len(sample) else math.inf
+    indexes = np.flatnonzero(costs <= limit if limit < math.inf else costs < limit)
+    return indexes[np.argsort(costs[indexes], kind="stable")][: 2 * count]
 
 
 def _prefer_earlier(earlier: Victims, later: Victims) -> Victims:
