@@ -60,9 +60,9 @@ class QueuePlanner:
                 supply.add_booking(Booking(demand, time_s, end_time_s, dict(pool_counts)))
 
     def plan_entries(self, entries: list[Demand]) -> None:
-        plan, timelines = self._plan, self.timelines
-        entries = sorted(entries, key=lambda demand: demand.queue_position)
-        starting = [demand for demand in entries if demand.id not in self._ledger.waiting]
+        """`entries` are in the order of the queue."""
+        plan, timelines, waiting = self._plan, self.timelines, self._ledger.waiting
+        starting = [demand for demand in entries if demand.id not in waiting]
         for demand in starting:
             self._claims.protect_previous_nodes(demand.id)
         holds = {}

@@ -1,14 +1,17 @@
 """Computes a plan from the ledger and the demands. The ledger's handoffs are the previous plan."""
 
+import functools
 import heapq
 import math
 from collections.abc import Collection
+from typing import NamedTuple
 
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Clean, Fenced
 from nodelease.scheduler.planning.admission import UrgentSchedule
 from nodelease.scheduler.planning.backfill import QueuePlanner
 from nodelease.scheduler.planning.charges import Charges
+from nodelease.scheduler.planning.constraints import Constraints
 from nodelease.scheduler.planning.demands import ANY_NODE, Demand, create_entry_demand, create_growth_demand
 from nodelease.scheduler.planning.loans import LoanPlanner
 from nodelease.scheduler.planning.offers import IdleNodes, OfferPlanner
@@ -18,6 +21,20 @@ from nodelease.scheduler.planning.results import MAX_CHANGED_NODE_COUNT, Plan, S
 from nodelease.scheduler.planning.urgent import RequestPlanner
 
 MAX_LATER_RESERVATION_COUNT = 20  # That start after every request. It bounds the time of an urgent plan.
+
+
+class _Queue(NamedTuple):
+    entries: list[Demand]  # In the order of the queue.
+    distinct_entries: list[Demand]  # The first with each pair of constraints and `same_label`.
+
+
+@functools.lru_cache(maxsize=1)  # Most plans have the entries of the previous one.
+def _sort_queue(demands: tuple[Demand, ...]) -> _Queue:
+    entries = sorted(demands, key=lambda demand: demand.queue_position)
+    distinct_entries: dict[tuple[Constraints, str | None], Demand] = {}
+    for demand in entries:
+        distinct_entries.setdefault((demand.constraints, demand.same_label), demand)
+    return _Queue(entries, list(distinct_entries.values()))
 
 
 def create_schedule(
@@ -45,7 +62,7 @@ def create_schedule(
     constraints = [demand.constraints for demand in first_demands]
     label_keys = [demand.same_label for demand in first_demands]
     if scope == Scope.ALL:
-        others = sorted(demands["entry"].values(), key=lambda demand: demand.queue_position)
+        others = list(_sort_queue(tuple(demands["entry"].values())).distinct_entries)
         others += (create_entry_demand(ledger.config, run) for run in ledger.list_restarting_runs())
         others += map(create_growth_demand, ledger.running_pilots.values())
         constraints += (demand.constraints for demand in others)
@@ -93,7 +110,7 @@ def compute_plan(ledger: Ledger, scope: Scope, new_demands: Collection[Demand] =
             OfferPlanner(ledger, plan, claims, schedule.timeline).plan_returns()
         return plan
     queue = QueuePlanner(ledger, plan, claims, schedule.timeline)
-    queue.plan_entries(list(ledger.demands["entry"].values()))
+    queue.plan_entries(_sort_queue(tuple(ledger.demands["entry"].values())).entries)
     plan_drains(ledger, plan, claims)
     plan_limits(ledger, plan, claims, schedule.timeline)
     requests.assign_distant_requests()
