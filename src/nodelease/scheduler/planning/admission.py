@@ -185,7 +185,7 @@ class UrgentSchedule:
         return self.timeline.lift_reservations(demand.user, demand.id, demand.end_time_s + self._margin_s)
 
     def count_present_nodes(self, demand: Demand) -> Counter[Pool]:
-        return self.claims.count_by_pool(self.claims.list_previous_nodes(demand.id))
+        return self.claims.count_previous_nodes(demand.id)
 
     def get_first_start_time(self, demand: Demand) -> float:
         return max(demand.start_time_s, self._now_s)
@@ -360,8 +360,8 @@ class UrgentSchedule:
         if booking is None or booking.start_time_s > self.get_first_start_time(demand):
             return
         # A request with a later start has not taken its nodes yet, so it may get those of no demand.
-        nodes = self.claims.list_previous_nodes(demand.id) if self._has_competition else []
-        late_nodes = [node for node in nodes if is_late(self._ledger, demand, node)]
+        batches = self.claims.list_previous_batches(demand.id) if self._has_competition else []
+        late_nodes = [node for batch in batches if is_late(self._ledger, demand, batch[0]) for node in batch]
         if booking.start_time_s > self._now_s:
             nodes = [node for node in self.timeline.overdue_nodes if node.demand_id is None]
             late_nodes += (node for node in nodes if node.expected_empty_time_s > demand.cutoff_time_s)

@@ -196,7 +196,7 @@ class QueuePlanner:
 
     def _assign_nodes(self, demand: Demand, start_time_s: float, kill_time_s: float) -> bool:
         claims = self._claims
-        present_counts = claims.count_by_pool(claims.list_previous_nodes(demand.id))
+        present_counts = claims.count_previous_nodes(demand.id)
         quotas = self.timelines.find_quotas_by_shifts(demand, start_time_s, kill_time_s, present_counts)
         if quotas is None:
             return False

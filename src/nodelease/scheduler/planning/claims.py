@@ -3,16 +3,21 @@
 import functools
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
 from nodelease.scheduler.entities import Node, Pilot
+from nodelease.scheduler.handoff_state import Handoff
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.ownership.states import Granted, Reclaiming
+from nodelease.scheduler.planning.constraints import NodeKind
 from nodelease.scheduler.planning.cost_columns import Floats
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
+
+Batch = list[Node]  # At least one. A plan cannot tell them apart, so it reads only the first.
 
 
 @dataclass(slots=True, eq=False)
@@ -44,6 +49,7 @@ class Claims:
         self._cost_ids = ledger.availability.cost_columns.nodes.ids
         # By those ids: whether the node is in `demand_ids`.
         self.victim_mask = np.zeros(len(ledger.availability.cost_columns.base_costs), bool)
+        self._previous_batches: dict[str, list[Batch]] = {}  # By demand.
         # By the id of a set of nodes: those that are not read yet, and those that were unclaimed when read.
         self._scans: dict[int, tuple[Iterator[Node], dict[Node, None]]] = {}
         self._skipped_nodes: dict[
@@ -74,6 +80,14 @@ class Claims:
             self._victim_counts[pilot][self.get_pool(node)] += 1
             self.victim_mask[self._cost_ids[node]] = True
 
+    def add_batch(self, batch: Batch, demand_id: str) -> None:
+        if len(batch) == 1:
+            self.add_node(batch[0], demand_id)
+        elif pilot := self._ledger.get_reclaimable_pilot(batch[0]):
+            self.add_victims(batch, {pilot: {self.get_pool(batch[0]): len(batch)}}, demand_id)
+        else:
+            self.demand_ids.update(zip(batch, itertools.repeat(demand_id)))
+
     def add_victims(
         self, nodes: Collection[Node], counts: Mapping[Pilot, PoolCounts], demand_id: str
     ) -> None:
@@ -84,13 +98,14 @@ class Claims:
             self._victim_counts[pilot].update(pool_counts)
 
     def remove_node(self, node: Node) -> None:
-        del self.demand_ids[node]
-        self.unfinished_nodes.pop(node, None)
-        if (read_nodes := self._skipped_nodes.pop(node, None)) is not None:
-            read_nodes[node] = None
-        if pilot := self._ledger.get_reclaimable_pilot(node):
-            self._victim_counts[pilot][self.get_pool(node)] -= 1
-            self.victim_mask[self._cost_ids[node]] = False
+        self._remove_batch([node])
+
+    def _remove_batch(self, batch: Batch) -> None:
+        self.reveal_nodes(batch)
+        for node in batch:
+            self.unfinished_nodes.pop(node, None)
+        if pilot := self._ledger.get_reclaimable_pilot(batch[0]):
+            self._victim_counts[pilot][self.get_pool(batch[0])] -= len(batch)
 
     def hide_nodes(self, nodes: Iterable[Node]) -> list[Node]:
         """Make `nodes` look claimed until `reveal_nodes`, and return those that were not."""
@@ -129,6 +144,25 @@ class Claims:
         nodes = handoff.nodes.values() if handoff else ()
         return [node for node in nodes if self.demand_ids.get(node, demand_id) == demand_id]
 
+    def list_previous_batches(self, demand_id: str) -> list[Batch]:
+        """Return the same nodes as `list_previous_nodes`."""
+        if (handoff := self._ledger.handoffs.get(demand_id)) is None:
+            return []
+        if demand_id not in self._previous_batches:
+            self._previous_batches[demand_id] = _group_nodes(handoff, self._ledger.availability.kinds)
+        get_demand_id = self.demand_ids.get
+        batches = (
+            [node for node in batch if get_demand_id(node, demand_id) == demand_id]
+            for batch in self._previous_batches[demand_id]
+        )
+        return list(filter(None, batches))
+
+    def count_previous_nodes(self, demand_id: str) -> Counter[Pool]:
+        counts = Counter[Pool]()
+        for batch in self.list_previous_batches(demand_id):
+            counts[self.get_pool(batch[0])] += len(batch)
+        return counts
+
     def has_previous_demand(self, node: Node) -> bool:
         """Return whether the previous plan gave `node` to a demand that still exists."""
         if node.demand_id is None:
@@ -142,20 +176,21 @@ class Claims:
 
     def protect_previous_nodes(self, demand_id: str, limits: Mapping[Pool, int] | None = None) -> None:
         """Keep them, or those within `limits`, from the demands that are served before this one."""
-        nodes = self.list_previous_nodes(demand_id)
-        counts = Counter(self.count_by_pool(nodes) if limits is None else limits)
-        for node in nodes if limits is None else sorted(nodes, key=lambda node: not node.is_clean):
-            if counts[pool := self.get_pool(node)] > 0:
-                counts[pool] -= 1
-                self.add_node(node, demand_id)
-                self.unfinished_nodes[node] = None
+        batches, counts = self.list_previous_batches(demand_id), Counter(limits)
+        for batch in batches if limits is None else sorted(batches, key=lambda batch: not batch[0].is_clean):
+            if limits is not None:
+                batch = batch[: counts[pool := self.get_pool(batch[0])]]
+                counts[pool] -= len(batch)
+            if batch:
+                self.add_batch(batch, demand_id)
+                self.unfinished_nodes.update(dict.fromkeys(batch))
 
-    def release_previous_nodes(self, demand_id: str) -> list[Node]:
-        nodes = self.list_previous_nodes(demand_id)
-        for node in nodes:
-            if node in self.demand_ids:
-                self.remove_node(node)
-        return nodes
+    def release_previous_nodes(self, demand_id: str) -> list[Batch]:
+        batches = self.list_previous_batches(demand_id)
+        for batch in batches:
+            if claimed_nodes := list(filter(self.demand_ids.__contains__, batch)):
+                self._remove_batch(claimed_nodes)
+        return batches
 
     def get_victim_counts(self, pilot: Pilot) -> Counter[Pool]:
         return self._victim_counts[pilot]
@@ -176,3 +211,23 @@ class Claims:
                 if remaining_count > 0 and quotas.get(pool, 0) > 0:
                     max_counts[pool] = remaining_count
         return Source(pilot, max_count, max_counts) if max_count > 0 and max_counts else None
+
+
+def _group_nodes(handoff: Handoff, kinds: Mapping[Node, NodeKind]) -> list[Batch]:
+    batches: dict[Hashable, Batch] = defaultdict(list)
+    for node in handoff.nodes.values():
+        state = node.state
+        if isinstance(state, Granted):
+            time_s = state.kill_time_s if isinstance(state, Reclaiming) else None
+            terms = (
+                state.owner,
+                state.end_time_s,
+                state.loan is None,
+                time_s,
+                handoff.deferred_victims.get(node),
+            )
+            batches[id(kinds[node]), terms, node.expected_empty_time_s].append(node)
+        else:
+            times_s = state.signal_time_s, state.kill_time_s
+            batches[id(kinds[node]), type(state), times_s, node.expected_empty_time_s].append(node)
+    return list(batches.values())

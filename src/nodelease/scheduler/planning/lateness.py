@@ -61,7 +61,7 @@ def get_last_late_cutoff(ledger: Ledger, node: Node, kill_time_s: float) -> floa
 def exchange_late_nodes(ledger: Ledger, claims: Claims, assignments: list[Assignment]) -> None:
     """Exchange a node that is late for one request for a clean one of a request that can wait for it."""
 
-    for assignment in assignments if len(assignments) > 1 else ():
+    for assignment in assignments:
         demand, nodes = assignment.demand, assignment.kill_times_s
         late_nodes = [node for node in nodes if is_late(ledger, demand, node)]
         for node in late_nodes[: max(0, assignment.commit_node_count - len(nodes) + len(late_nodes))]:

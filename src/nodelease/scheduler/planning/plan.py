@@ -103,8 +103,8 @@ def compute_plan(ledger: Ledger, scope: Scope, new_demands: Collection[Demand] =
     requests.assign_imminent_requests()
     if scope < Scope.ALL:
         for demand_id in ledger.handoffs:
-            for node in () if demand_id.startswith("urgent:") else claims.list_previous_nodes(demand_id):
-                claims.add_node(node, demand_id)
+            for batch in () if demand_id.startswith("urgent:") else claims.list_previous_batches(demand_id):
+                claims.add_batch(batch, demand_id)
         requests.assign_distant_requests()
         if scope == Scope.RETURNS:
             OfferPlanner(ledger, plan, claims, schedule.timeline).plan_returns()

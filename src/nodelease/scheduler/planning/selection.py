@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
@@ -9,7 +10,7 @@ from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Clean, Fenced, Granted, Reclaiming, Revoked
 from nodelease.scheduler.planning.availability import Status
-from nodelease.scheduler.planning.claims import Claims, Source
+from nodelease.scheduler.planning.claims import Batch, Claims, Source
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.lateness import get_late_time, get_slow_time
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
@@ -45,6 +46,7 @@ class NodeSelector:
     node_count: int
     quotas: PoolCounts
     _kill_times_s: dict[Node, float] = field(default_factory=dict)
+    _batches: list[Batch] = field(default_factory=list)  # The same nodes. Those of one share their times.
     _target_count: int = 0
     _sources: dict[Pilot, Source | None] = field(default_factory=dict)
     _deferred_times_s: dict[Node, float] = field(default_factory=dict)  # As in `Handoff.deferred_victims`.
@@ -56,18 +58,19 @@ class NodeSelector:
         handoff = ledger.handoffs.get(demand.id)
         previous = handoff.assignment if handoff else None
         assignment = Assignment(demand, self.plan.partition, self.start_time_s, self._kill_times_s)
-        previous_nodes = self.claims.release_previous_nodes(demand.id)
+        previous_batches = self.claims.release_previous_nodes(demand.id)
         overdue_nodes = handoff.list_overdue_nodes() if handoff else []
         if handoff:
             self._deferred_times_s = handoff.deferred_victims
             self._avoided_nodes = {*overdue_nodes, *handoff.unable_nodes}
         hidden_nodes = self.claims.hide_nodes(self._avoided_nodes)
-        clean, emptying, slow, late, victims = self._classify_nodes(previous_nodes)
+        clean, emptying, slow, late, victims = self._classify_batches(previous_batches)
+        late_count = _count_nodes(late)
         if previous and previous.start_time_s > max(self.start_time_s, now_s):
             victims = []  # They were the cheapest at another time.
         elif previous:
             assignment.ready_time_s = previous.ready_time_s
-        failure_count = len(late) + (handoff.failure_count if handoff else 0)
+        failure_count = late_count + (handoff.failure_count if handoff else 0)
         spare_count = failure_count // FAILURES_PER_SPARE_NODE if demand.kind == "urgent" else 0
         is_overdue = now_s >= demand.last_kill_time_s + ledger.timeouts.substitution_timeout_s
         if handoff and (handoff.failure_count or is_overdue) and demand.cutoff_time_s < now_s + LAST_ROUND_S:
@@ -78,107 +81,121 @@ class NodeSelector:
             spare_count = max(spare_count, failure_count)  # No further round could follow this one.
 
         self._target_count = self.node_count + spare_count
-        self._take_nodes(clean)
-        self._take_nodes(emptying)
-        reclaimed_count = sum(node not in self._deferred_times_s for node in victims)
-        if len(self._kill_times_s) + len(slow) + reclaimed_count >= self.node_count:
+        self._take_batches(clean + emptying)
+        reclaimed_count = _count_nodes(batch for batch in victims if batch[0] not in self._deferred_times_s)
+        if len(self._kill_times_s) + _count_nodes(slow) + reclaimed_count >= self.node_count:
             self._target_count = self.node_count
         foreign_nodes: list[Node] = []
         self._take_unowned_nodes("clean", foreign_nodes)
         self._take_nodes(foreign_nodes if late else ())
-        self._take_nodes(slow)
-        slow = self._take_unowned_nodes("emptying", foreign_nodes)
+        self._take_batches(slow)
+        slow_nodes = self._take_unowned_nodes("emptying", foreign_nodes)
         self._take_nodes(itertools.chain(self._iterate_nodes("firm"), self._iterate_nodes("reclaimable")))
         self._take_victims(victims)
         self._take_nodes(foreign_nodes)  # After its own victims, or the other demand would need new ones.
         if late:  # The next demand has more time to replace them.
             self._take_from_unfinished_demands(lambda node: node.is_clean)
-        self._target_count = min(self._target_count, get_max_node_count(self.node_count) - len(late))
-        if may_reclaim and sum(node.is_clean for node in self._kill_times_s) < self.node_count:
+        self._target_count = min(self._target_count, get_max_node_count(self.node_count) - late_count)
+        if may_reclaim and _count_nodes(b for b in self._batches if b[0].is_clean) < self.node_count:
             assignment.waste_slot_s = self._take_new_victims()
         if late and may_reclaim:
             self._target_count = self.node_count
             self._take_from_unfinished_demands(lambda node: node.owner is not None)
-        self._target_count = self.node_count - len(late)
+        self._target_count = self.node_count - late_count
         self._take_from_unfinished_demands(
             lambda node: may_reclaim if node.owner else node.is_clean or self._get_late_time(node) > now_s
         )
-        self._take_nodes(slow)
+        self._take_nodes(slow_nodes)
         self.claims.reveal_nodes(hidden_nodes)
         for node in overdue_nodes:
             if self._count_missing_nodes() > 0 and node.is_usable and (may_reclaim or not node.owner):
                 self._take_node_or_victim(node)
         self._target_count = get_max_node_count(self.node_count)
-        self._take_nodes(late)
+        self._take_batches(late)
         self._finish_assignment(assignment)
         return assignment
 
     def select_victims_only(self) -> tuple[Assignment, list[Node]]:
         """For a distant start: hold only victims, and return the other nodes that the demand counts on."""
         assignment, earliest_time_s = self.select_nodes(), self._get_earliest_kill_time()
-        other_nodes = []
-        for node, kill_time_s in list(assignment.kill_times_s.items()):
+        kill_times_s, other_nodes, victims = assignment.kill_times_s, [], []
+        for batch in self._batches:
+            node = batch[0]
             # A node that empties early in its notice period would be fenced again if its pilot got it back.
             is_in_notice = isinstance(node.state, Revoked) and node.state.kill_time_s >= earliest_time_s
-            if not (is_in_notice and node.demand_id == self.demand.id) and (
-                node.owner is None or kill_time_s == NO_KILL
-            ):
-                del assignment.kill_times_s[node]
-                other_nodes.append(node)
+            if self._is_killed(node):
+                victims.append(batch)
+            elif not (is_in_notice and node.demand_id == self.demand.id):
+                other_nodes += batch
+        for node in other_nodes:
+            del kill_times_s[node]
         # Victims that were named by different plans end together: an earlier one would only idle.
-        victims = [node for node in assignment.kill_times_s if node.owner]
-        latest_time_s = max(map(assignment.kill_times_s.__getitem__, victims), default=NO_KILL)
-        assignment.kill_times_s.update(dict.fromkeys(victims, latest_time_s))
+        latest_time_s = max((kill_times_s[batch[0]] for batch in victims), default=NO_KILL)
+        for batch in victims:
+            if kill_times_s[batch[0]] < latest_time_s:
+                kill_times_s.update(dict.fromkeys(batch, latest_time_s))
         return assignment, other_nodes
+
+    def _is_killed(self, node: Node) -> bool:
+        return node.owner is not None and self._kill_times_s[node] != NO_KILL
 
     def _finish_assignment(self, assignment: Assignment) -> None:
         now_s, kill_times_s = self.ledger.now_s, self._kill_times_s
-        groups: dict[tuple[float, float], list[Node]] = {}  # The nodes of one become slow and late together.
-        for node in kill_times_s:
-            if not isinstance(node.state, Clean):
-                groups.setdefault((self._get_kill_time(node), node.expected_empty_time_s), []).append(node)
-        occupied_nodes = [nodes[0] for nodes in groups.values()]
-        late_times_s = list(map(self._get_late_time, occupied_nodes))
-        late_count = sum(len(n) for n, s in zip(groups.values(), late_times_s, strict=True) if s == -math.inf)
-        victims = [node for node, time_s in kill_times_s.items() if node.owner and time_s != NO_KILL]
-        if len(kill_times_s) - late_count < min(self.demand.min_node_count, self.node_count):
-            for node in victims:
-                del kill_times_s[node]
-                self.claims.remove_node(node)
-            victims, assignment.waste_slot_s = [], 0.0
-        fenced_times_s = [node.state.kill_time_s for node in kill_times_s if isinstance(node.state, Fenced)]
+        occupied = [batch for batch in self._batches if not batch[0].is_clean]
+        groups: dict[tuple[float, float], list[Batch]] = {}  # The nodes of one become slow and late together.
+        for batch in occupied:
+            groups.setdefault((self._get_kill_time(batch[0]), batch[0].expected_empty_time_s), []).append(
+                batch
+            )
+        first_nodes = [batches[0][0] for batches in groups.values()]
+        late_times_s = list(map(self._get_late_time, first_nodes))
+        slow_times_s = list(map(self._get_slow_time, first_nodes))
+        late_groups = (each for each, s in zip(groups.values(), late_times_s, strict=True) if s == -math.inf)
+        timely_count = len(kill_times_s) - sum(map(_count_nodes, late_groups))
+        if timely_count < min(self.demand.min_node_count, self.node_count):
+            self._drop_victims()
+            assignment.waste_slot_s = 0.0
+        nodes = [batch[0] for batch in occupied if batch[0] in kill_times_s]
+        fenced_times_s = [node.state.kill_time_s for node in nodes if isinstance(node.state, Fenced)]
         assignment.ready_time_s = max(
             self.start_time_s,
             min(self.latest_kill_time_s, max([assignment.ready_time_s, *fenced_times_s])),
-            *map(kill_times_s.__getitem__, victims),
+            *(kill_times_s[node] for node in nodes if self._is_killed(node)),
             *(
                 n.end_time_s
-                for n in occupied_nodes
-                if n.owner and n.end_time_s > self._get_ending_time() and kill_times_s.get(n) == NO_KILL
+                for n in nodes
+                if kill_times_s[n] == NO_KILL and n.end_time_s > self._get_ending_time()
             ),
         )
-        self.plan.limit_validity(
-            self.demand, now_s, self.start_time_s, *late_times_s, *map(self._get_slow_time, occupied_nodes)
-        )
+        self.plan.limit_validity(self.demand, now_s, self.start_time_s, *late_times_s, *slow_times_s)
 
-    def _classify_nodes(self, nodes: list[Node]) -> tuple[list[Node], ...]:
+    def _drop_victims(self) -> None:
+        for node in [node for node in self._kill_times_s if self._is_killed(node)]:
+            del self._kill_times_s[node]
+            self.claims.remove_node(node)
+            self.quotas[self.claims.get_pool(node)] += 1
+        self._batches = [batch for batch in self._batches if batch[0] in self._kill_times_s]
+
+    def _classify_batches(self, batches: list[Batch]) -> tuple[list[Batch], ...]:
         clean, emptying, slow, late = [], [], [], []
-        victims: list[Node] = []
-        for node in nodes:
-            state = node.state
-            if node in self._avoided_nodes or not self.quotas.get(self.claims.get_pool(node)):
+        victims: list[Batch] = []
+        for batch in batches:
+            if self._avoided_nodes:
+                batch = [node for node in batch if node not in self._avoided_nodes]
+            if not batch or not self.quotas.get(self.claims.get_pool(node := batch[0])):
                 continue
+            state = node.state
             if isinstance(state, Clean):
-                clean.append(node)
+                clean.append(batch)
             elif isinstance(state, Granted) and state.end_time_s > self._get_ending_time():
                 is_ending = self.demand.kind == "urgent" and state.end_time_s <= self.latest_kill_time_s
-                victims += [node] if is_ending or self._is_victim(node) else []
+                victims += [batch] if is_ending or self._is_victim(node) else []
             elif self._get_late_time(node) <= self.ledger.now_s:
-                late.append(node)
+                late.append(batch)
             elif self._is_slow(node):
-                slow.append(node)
+                slow.append(batch)
             else:
-                emptying.append(node)
+                emptying.append(batch)
         return clean, emptying, slow, late, victims
 
     def _is_victim(self, node: Node) -> bool:
@@ -221,22 +238,43 @@ class NodeSelector:
     def _count_missing_nodes(self) -> int:
         return self._target_count - len(self._kill_times_s)
 
-    def _take_node(self, node: Node, kill_time_s: float) -> bool:
-        pool = self.claims.get_pool(node)
-        if self.quotas.get(pool, 0) <= 0 or node in self.claims.demand_ids:
-            return False
-        self.quotas[pool] -= 1
-        self._kill_times_s[node] = max(kill_time_s, self._get_notice_end_time(node))
-        self.claims.add_node(node, self.demand.id)
-        return True
+    def _take_batch(self, batch: Batch, kill_time_s: float, max_count: int) -> int:
+        """Take up to `max_count` of its unclaimed nodes within the quota, and return how many."""
+        pool = self.claims.get_pool(batch[0])
+        if (max_count := min(max_count, self.quotas.get(pool, 0))) <= 0:
+            return 0
+        if batch := [*itertools.filterfalse(self.claims.demand_ids.__contains__, batch)][:max_count]:
+            self.quotas[pool] -= len(batch)
+            kill_time_s = max(kill_time_s, self._get_notice_end_time(batch[0]))
+            self._kill_times_s.update(zip(batch, itertools.repeat(kill_time_s)))
+            self._batches.append(batch)
+            self.claims.add_batch(batch, self.demand.id)
+        return len(batch)
+
+    def _take_batches(self, batches: Iterable[Batch]) -> None:
+        """Take nodes that need no reclaim."""
+        missing_count = self._count_missing_nodes()
+        for batch in batches if missing_count > 0 else ():
+            kill_time_s = NO_KILL if batch[0].owner else self.latest_kill_time_s
+            if (missing_count := missing_count - self._take_batch(batch, kill_time_s, missing_count)) <= 0:
+                return
 
     def _take_nodes(self, nodes: Iterable[Node]) -> None:
-        """Take nodes that need no reclaim."""
-        if self._count_missing_nodes() > 0:
-            for node in nodes:
-                kill_time_s = NO_KILL if node.owner else self.latest_kill_time_s
-                if self._take_node(node, kill_time_s) and self._count_missing_nodes() <= 0:
-                    return
+        self._take_batches([node] for node in nodes)
+
+    def _take_idle_nodes(self) -> None:
+        """Take clean nodes that no demand had and no pilot is offered. Scarce ones come last."""
+        for pool, members in self.timeline.list_available_subsets("clean", self._get_ending_time()):
+            if (missing_count := self._count_missing_nodes()) <= 0:
+                return
+            if (count := min(missing_count, self.quotas.get(pool, 0))) > 0:
+                nodes = (
+                    node
+                    for node in self.claims.iterate_unclaimed_nodes(members)
+                    if node.offer is None and not (node.demand_id and self.claims.has_previous_demand(node))
+                )
+                if batch := list(itertools.islice(nodes, count)):
+                    self._take_batch(batch, self.latest_kill_time_s, count)
 
     def _iterate_nodes(self, status: Status) -> Iterator[Node]:
         """Yield the nodes of `status` that are available at the start. Scarce ones come last."""
@@ -266,6 +304,8 @@ class NodeSelector:
                 else:
                     offered_nodes.append(node)
 
+        if status == "clean" and self._count_missing_nodes() > 0:
+            self._take_idle_nodes()
         self._take_nodes(iterate_uncontested_nodes())
         self._take_nodes(offered_nodes)
         foreign_nodes[:0] = notified_nodes
@@ -283,38 +323,39 @@ class NodeSelector:
     def _get_earliest_kill_time(self) -> float:
         return max(self.ledger.now_s, min(self.start_time_s, self.latest_kill_time_s))
 
-    def _take_victim(self, node: Node, pilot: Pilot, kill_time_s: float) -> None:
+    def _take_victim_batch(self, batch: Batch, pilot: Pilot, kill_time_s: float) -> None:
         if pilot not in self._sources:
             self._sources[pilot] = self._get_source(pilot)
-        source, pool = self._sources[pilot], self.claims.get_pool(node)
-        is_allowed = source is not None and source.max_count > 0 and source.max_counts.get(pool, 0) > 0
-        if source and is_allowed and self._take_node(node, kill_time_s):
-            source.max_count -= 1
-            source.max_counts[pool] -= 1
+        source, pool = self._sources[pilot], self.claims.get_pool(batch[0])
+        if source and pool in source.max_counts:
+            max_count = min(source.max_count, source.max_counts[pool], self._count_missing_nodes())
+            count = self._take_batch(batch, kill_time_s, max_count)
+            source.max_count -= count
+            source.max_counts[pool] -= count
 
-    def _take_victims(self, nodes: list[Node]) -> None:
+    def _take_victims(self, batches: list[Batch]) -> None:
         """Keep nodes that are being reclaimed, with their kill times if those are within the new bounds.
 
         Those that were taken instead of a victim, because they end by themselves, come first.
         """
-        self._take_nodes(node for node in nodes if not self._is_victim(node))
+        self._take_batches(batch for batch in batches if not self._is_victim(batch[0]))
         earliest_time_s = (
             self._get_earliest_kill_time() if self.start_time_s > self.ledger.now_s else -math.inf
         )
-        for node in nodes:
-            pilot = self.ledger.get_reclaimable_pilot(node)
+        for batch in batches:
+            pilot = self.ledger.get_reclaimable_pilot(node := batch[0])
             if pilot is None or not self._is_victim(node) or self._count_missing_nodes() <= 0:
                 continue
             if isinstance(node.state, Reclaiming):
                 time_s = node.state.kill_time_s
             else:  # Its notice period has not begun.
                 time_s = max(self._deferred_times_s[node], self.ledger.now_s + pilot.record.spec.notice_s)
-            self._take_victim(node, pilot, min(max(time_s, earliest_time_s), self.latest_kill_time_s))
+            self._take_victim_batch(batch, pilot, min(max(time_s, earliest_time_s), self.latest_kill_time_s))
 
-    def _take_any_clean_nodes(self, own_nodes: list[Node]) -> None:
+    def _take_any_clean_nodes(self, own_batches: list[Batch]) -> None:
         """Prefer clean nodes to those that are still emptying, also if a later demand has them."""
         self._target_count = self.node_count
-        self._take_nodes(own_nodes)
+        self._take_batches(own_batches)
         foreign_nodes: list[Node] = []
         self._take_unowned_nodes("clean", foreign_nodes)
         self._take_nodes(foreign_nodes)
@@ -335,16 +376,14 @@ class NodeSelector:
         elif pilot := self.ledger.get_reclaimable_pilot(node):
             self._sources.pop(pilot, None)
             times_s = self.ledger.now_s, self._get_earliest_kill_time(), self.latest_kill_time_s
-            self._take_victim(node, pilot, compute_kill_time(*times_s, pilot.record.spec.notice_s))
+            self._take_victim_batch([node], pilot, compute_kill_time(*times_s, pilot.record.spec.notice_s))
 
     def _take_new_victims(self) -> float:
         """Return their expected waste."""
         if self._count_missing_nodes() <= 0:
             return 0.0
         ledger = self.ledger
-        kept_times_s = (
-            time_s for node, time_s in self._kill_times_s.items() if node.owner and time_s != NO_KILL
-        )
+        kept_times_s = (self._kill_times_s[batch[0]] for batch in self._batches if self._is_killed(batch[0]))
         search = VictimSearch(
             ledger,
             self.plan.partition,
@@ -357,34 +396,44 @@ class NodeSelector:
             self._count_missing_nodes(),
             max(self._get_earliest_kill_time(), max(kept_times_s, default=-math.inf)),
             self.latest_kill_time_s,
-            sum(node.description.slots for node in self._kill_times_s),
+            sum(batch[0].description.slots * len(batch) for batch in self._batches),
         )
         if self._take_ending_nodes(victims.kill_times_s):
             return self._take_new_victims()
         self.claims.add_victims(victims.kill_times_s, victims.counts, self.demand.id)
-        self._kill_times_s.update(victims.kill_times_s)
         for counts in victims.counts.values():
             for pool, count in counts.items():
                 self.quotas[pool] -= count
-        for node, time_s in victims.kill_times_s.items() if self.demand.kind == "entry" else ():
-            self._kill_times_s[node] = max(time_s, self._get_notice_end_time(node))
+        kill_times_s, batches = victims.kill_times_s, defaultdict(list)
+        if self.demand.kind == "entry":
+            kill_times_s = {node: max(t, self._get_notice_end_time(node)) for node, t in kill_times_s.items()}
+        for node, time_s in kill_times_s.items():
+            batches[time_s].append(node)
+        self._kill_times_s.update(kill_times_s)
+        self._batches += batches.values()
         self._sources.clear()
         return victims.waste_slot_s
 
     def _take_ending_nodes(self, kill_times_s: dict[Node, float]) -> bool:
         """Take firm nodes that end before these victims would be killed, and return True if any is."""
         missing_count, ending_time_s = self._count_missing_nodes(), self._get_ending_time()
-        later_times_s = {node: time_s for node, time_s in kill_times_s.items() if time_s > ending_time_s}
-        if not later_times_s or self.demand.kind != "urgent":
+        last_time_s = max(kill_times_s.values(), default=-math.inf)
+        if last_time_s <= ending_time_s or self.demand.kind != "urgent":
             return False
+        subsets = self.timeline.list_available_subsets("firm", last_time_s)
+        later_times_s = {n: t for n, t in kill_times_s.items() if t > ending_time_s} if subsets else {}
         times_by_pool: dict[Pool, list[float]] = {}
         for node in sorted(later_times_s, key=later_times_s.__getitem__):
             times_by_pool.setdefault(self.claims.get_pool(node), []).append(later_times_s[node])
-        for pool, members in self.timeline.list_available_subsets("firm", max(later_times_s.values())):
+        for pool, members in subsets:
             times_s = times_by_pool.get(pool, [])
             for node in self.claims.iterate_unclaimed_nodes(members) if times_s else ():
                 if not times_s or node.end_time_s > times_s[-1]:
                     break
-                if node.demand_id in (None, self.demand.id) and self._take_node(node, NO_KILL):
+                if node.demand_id in (None, self.demand.id) and self._take_batch([node], NO_KILL, 1):
                     times_s.pop()
         return self._count_missing_nodes() < missing_count
+
+
+def _count_nodes(batches: Iterable[Batch]) -> int:
+    return sum(map(len, batches))

@@ -1,6 +1,7 @@
 """Gives the admitted urgent requests their nodes, and refuses those that cannot wait any longer."""
 
 import bisect
+import itertools
 import math
 from collections import Counter
 
@@ -44,7 +45,7 @@ class RequestPlanner:
     def assign_imminent_requests(self) -> None:
         self._await_reports()
         bookings = self._list_bookings(is_distant=False)
-        for booking in bookings:
+        for booking in bookings[1:]:
             if booking.start_time_s <= self._now_s:
                 # What it has given up for another request must reach that one before it kills tasks.
                 previous = self._get_previous_assignment(booking.demand)
@@ -53,7 +54,8 @@ class RequestPlanner:
         for booking in bookings:
             self._assign_nodes(booking, is_distant=False)
         assignments = [self._plan.assignments[booking.demand.id] for booking in bookings]
-        exchange_late_nodes(self._ledger, self._claims, assignments)
+        if len(assignments) > 1 and self._timeline.overdue_nodes:
+            exchange_late_nodes(self._ledger, self._claims, assignments)
         for demand in self._schedule.waiting_requests:
             with self._schedule.lift_reservations(demand):
                 self._holds += self._plan_waiting_request(demand)
@@ -120,9 +122,9 @@ class RequestPlanner:
             assignment, counted_nodes = selector.select_victims_only()
         else:
             assignment = selector.select_nodes(may_reclaim=self._may_reclaim(demand))
-        taken_counts = self._claims.count_by_pool([*assignment.kill_times_s, *counted_nodes])
+        taken_counts = Counter(quotas) - Counter(selector.quotas)
         booking.counts = distribute_nodes(quotas, max(booking.node_count, taken_counts.total()), taken_counts)
-        booking.fixed_counts = self._claims.count_by_pool(assignment.kill_times_s)
+        booking.fixed_counts = taken_counts - self._claims.count_by_pool(counted_nodes)
         self._timeline.add_booking(booking)
         if booking.start_time_s <= self._now_s:
             # A new leader does not settle for fewer nodes before it has heard from all.
@@ -287,7 +289,7 @@ class RequestPlanner:
 
     def _keep_previous_nodes(self, demand: Demand, start_time_s: float, *, with_victims: bool) -> None:
         kill_times_s = {}
-        for node in self._claims.release_previous_nodes(demand.id):
+        for node in itertools.chain(*self._claims.release_previous_nodes(demand.id)):
             if node.owner is None and node.is_usable:
                 kill_times_s[node] = max(self._now_s, demand.last_kill_time_s)
             elif with_victims and isinstance(node.state, Reclaiming):
