@@ -3,9 +3,7 @@
 import os
 import re
 import stat
-
-from nodelease.protocol.inheritance import unpack_variables
-from nodelease.protocol.message import Command
+from collections.abc import Callable
 
 _MAX_SHEBANG_BYTES = 256  # As in the kernel, which takes a carriage return as a part of a name.
 _SHEBANG_PATTERN = re.compile(rb"#![ \t]*([^ \t\n]+)[ \t]*(.*?)[ \t]*\n")
@@ -13,17 +11,18 @@ _SHEBANG_PATTERN = re.compile(rb"#![ \t]*([^ \t\n]+)[ \t]*(.*?)[ \t]*\n")
 _ENV_PROGRAM_PATTERN = re.compile(r"([^-= \t][^= \t]*)|-S\s*([\w./][\w./+-]*)(?:\s.*)?")
 
 
-def get_search_path(command: Command) -> str | None:
-    """Return the PATH of `command`, or None if it gets the agent's."""
-    if "PATH" in command.environment:
-        return command.environment["PATH"]
-    return unpack_variables(command.inheritance).get("PATH")
-
-
 def explain_missing_program(
-    program: str, working_directory: str, search_path: str, *, checks_interpreter: bool = True
+    program: str,
+    working_directory: str,
+    search_path: str,
+    explain_binary: Callable[[str], str | None] = lambda _: None,
+    *,
+    checks_interpreter: bool = True,
 ) -> str | None:
-    """Return why `program` cannot start, or None if it can. Raise `OSError` if that is unknown."""
+    """Return why `program` cannot start, or None if it can. Raise `OSError` if that is unknown.
+
+    `explain_binary` returns what the executable file at a path lacks, such as a shared library.
+    """
     try:
         if not stat.S_ISDIR(_read_mode(working_directory)):
             return f"the working directory {working_directory!r} is not a directory"
@@ -41,11 +40,13 @@ def explain_missing_program(
             continue
         if stat.S_ISREG(mode) and mode & 0o111:
             errors = (
-                explain_missing_program(name, working_directory, search_path, checks_interpreter=False)
+                explain_missing_program(
+                    name, working_directory, search_path, explain_binary, checks_interpreter=False
+                )
                 for name in (_read_interpreters(path) if checks_interpreter else ())
             )
             if (error := next(filter(None, errors), None)) is None:
-                return None
+                return (error := explain_binary(path)) and f"{program=} {error}"
             cause = f"lacks the interpreter of its first line: {error}"
         elif mode:
             cause = "is not an executable file"

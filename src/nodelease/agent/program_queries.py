@@ -6,6 +6,7 @@ import functools
 import math
 import os
 import socket
+import subprocess
 import threading
 import time
 from collections.abc import Callable
@@ -18,6 +19,7 @@ from nodelease.agent.containment.private_paths import PrivatePaths
 from nodelease.agent.forking import fork_detached_child
 from nodelease.program_lookup import explain_missing_program
 from nodelease.protocol.node import MAX_QUERY_LENGTH, ProgramAnswer, ProgramQuery
+from nodelease.shared_libraries import explain_missing_library
 
 HUNG_LOOKUP_S = 2.0
 MAX_THREAD_COUNT = 256  # With that many hung lookups, further queries count as hung too.
@@ -119,11 +121,20 @@ def _serve_queries(agent: socket.socket, private_paths: PrivatePaths, agent_pid:
 
 def _look_up_program(query: ProgramQuery, account: Account, private_paths: PrivatePaths) -> str | None:
     """The calling thread has the file permissions of `account` from now on."""
+    run_process = functools.partial(subprocess.run)
     if owner := account.file_owner:
         linux.set_thread_groups(owner.group_ids)
         linux.set_file_system_ids(owner.user_id, owner.group_id)
-    directory = query.working_directory
+        ids = {"user": owner.user_id, "group": owner.group_id, "extra_groups": owner.group_ids}
+        run_process = functools.partial(subprocess.run, **ids)
+    directory, library_path = query.working_directory, query.library_path
+
+    def explain_binary(path: str) -> str | None:
+        if library_path is None:
+            return None
+        return explain_missing_library(path, directory, library_path, run_process)
+
     search_path = account.base_environment["PATH"] if query.search_path is None else query.search_path
     return private_paths.explain_private_path("working_directory", directory) or explain_missing_program(
-        query.program, directory, search_path
+        query.program, directory, search_path, explain_binary
     )

@@ -300,7 +300,7 @@ class RunMethods:
                     on_progress(answer)
                 await self._session.sleep_until(min(polled_at_s + MIN_POLL_INTERVAL_S, deadline_s))
         except UnavailableError:
-            if answer is None or not answer.nodes:
+            if answer is None or not answer.ranks:
                 raise
             reason = "its nodes were committed, but not all have confirmed the start of the command in time"
             return msgspec.structs.replace(answer, status="unavailable", reason=reason)
