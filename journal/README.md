@@ -93,6 +93,7 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
 ## Slurm
 
 - [The bridge to Slurm](slurm-bridge.md)
+- [Guaranteed nodes beside Slurm](slurm-guarantee.md)
 - [A cluster inside one Slurm job](slurm-allocation.md)
 - [Tuned Slurm as the peer](slurm-as-peer.md)
 - [Ending 300 holders at once](slurm-congestion.md)

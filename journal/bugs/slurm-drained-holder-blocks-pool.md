@@ -6,6 +6,6 @@
 
 **Cause.** The scheduler reports a drained node as `used`, and the bridge counts it as held.
 
-**Fix.** **Open**; no fix was tried.
+**Fix.** The scheduler decommissions the holder once the node has no owner, and the bridge excludes the node.
 
-**Tests.** Expected to fail: `tests/reproductions/slurm/drained_holder_blocks_pool.py`.
+**Tests.** `tests/reproductions/slurm/drained_holder_blocks_pool.py`.

@@ -137,6 +137,11 @@ CASES = [
         "release", 4, f"slurm_preemption.py {SLURM} --pilots 2 --count 1",
         f"multi-node pilots: {DISTRIBUTION}", f"single-node pilots: {DISTRIBUTION}",
     ),
+    create_case(
+        "release", 2,
+        "slurm_guarantee.py --nodes 6 --reserved-nodes 2 --request-nodes 1 --pilots 1 --count 3 --pause 1",
+        GATE, "granted: 3 of 3, succeeded: 3", "guaranteed holders that ended: 0", "guaranteed nodes #% busy",
+    ),
     create_case("release", 4, f"slurm_heavy_storm.py {HEAVY}", f"Slurm, heavy storm: {DISTRIBUTION}"),
     create_case(
         "release", 2, f"slurm_release.py {SLURM} --cases preempt exit",

@@ -25,12 +25,16 @@ POOL = Pool(partition="pool", urgent_partition="urgent", max_nodes=8)
 
 
 class PoolCluster(Cluster):
-    def __init__(self, node_count=0, **policy):
-        super().__init__(node_count, POOL, **policy)
+    guarantee = None
 
-    def add_holders(self, *names, lifetime_s=3600, is_loan=False, is_firm=True, job="job"):
+    def __init__(self, node_count=0, min_pool_nodes=0, **policy):
+        super().__init__(node_count, replace(POOL, min_nodes=min_pool_nodes), **policy)
+
+    def add_holders(self, *names, lifetime_s=3600, is_loan=False, is_firm=True, job="job", **fields):
         for name in names:
-            description = replace(DESCRIPTION, is_firm=is_firm, holder=Holder(f"{job}-{name}", is_loan))
+            description = replace(
+                DESCRIPTION, is_firm=is_firm, holder=Holder(f"{job}-{name}", is_loan, **fields)
+            )
             self.agents[name] = ModelAgent(f"boot-{job}", description, self.now_s + lifetime_s)
             self.connect_agent(name)
         self.advance_time(0.1)
@@ -44,7 +48,15 @@ class PoolCluster(Cluster):
         return [name for name, agent in self.agents.items() if agent.decommissioned_holder_id]
 
     def sync_pool(self, *transfers, **fields):
-        report = PoolReport(**{"bridge_id": "bridge", "transfers": list(transfers)} | fields)
+        report = PoolReport(
+            **{
+                "bridge_id": "bridge",
+                "transfers": list(transfers),
+                "max_lifetime_s": POOL.holder_time_limit_s,
+                "guarantee": self.guarantee,
+            }
+            | fields
+        )
         self.scheduler.apply_pool_report(report, self.now_s)
         self.advance_time(0.1)
         return build_pool_state(self.scheduler.ledger)

@@ -17,7 +17,6 @@ LONG_TASK_DURATION_S = 14_000
 POOL = {"poll_interval_s": 1, "plan_interval_s": 2, "idle_timeout_s": 3}
 SCHEDULER_LINE = "SchedulerParameters={},sched_interval=1,batch_sched_delay=0,bf_interval=1,bf_resolution=2"
 PASS_SPACING = "sched_min_interval=200000"
-CLUSTER_OPTIONS = {"replicas": 1, "policy": {"reclaim_grace_s": 5, "urgent_headroom_nodes": 0}}
 
 
 @pytest.fixture(scope="session")
@@ -35,6 +34,8 @@ def start_site(base_port):
             task_duration_s=LONG_TASK_DURATION_S,
             starts_bridge=True,
             pass_spacing=PASS_SPACING,
+            replicas=1,
+            reclaim_grace_s=5,
             **pool,
         ):
             site = stack.enter_context(
@@ -44,7 +45,10 @@ def start_site(base_port):
                     POOL | pool,
                     [SCHEDULER_LINE.format(pass_spacing), *config_lines],
                     base_port,
-                    CLUSTER_OPTIONS,
+                    {
+                        "replicas": replicas,
+                        "policy": {"reclaim_grace_s": reclaim_grace_s, "urgent_headroom_nodes": 0},
+                    },
                     task_duration_s=task_duration_s,
                 )
             )

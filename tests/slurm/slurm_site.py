@@ -97,6 +97,7 @@ def start_slurm_site(
     config_lines: Sequence[str] = (),
     base_port: int = BASE_PORT,
     cluster_options: Mapping[str, Any] = {},
+    workload_type: type[Any] = SlurmWorkload,
     **workload_options: Any,
 ) -> Iterator[SlurmSite]:
     """Yield a site whose bridge is not started yet. `pool` overrides keys of site.toml's [pool] table."""
@@ -113,7 +114,7 @@ def start_slurm_site(
             )
         )
         workload = stack.enter_context(
-            SlurmWorkload(
+            workload_type(
                 cluster.client_config_path, evidence_directory, node_names=names, **workload_options
             )
         )

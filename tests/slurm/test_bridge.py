@@ -12,11 +12,14 @@ from nodelease.config import Pool
 from nodelease.integrations.slurm.batch_system import Job, Window
 from nodelease.integrations.slurm.bridge import CALL_INTERVAL_S, URGENT_CALL_INTERVAL_S, Bridge
 from nodelease.integrations.slurm.calls import (
+    AcquireNodes,
     CancelJobs,
     DeleteScripts,
+    FindWaitingJobs,
     ListJobs,
     ListNodeTypes,
     ListWindows,
+    ReadPolicy,
     ReadRequirements,
     RefuseScript,
     ReleaseJob,
@@ -26,6 +29,7 @@ from nodelease.integrations.slurm.calls import (
 )
 from nodelease.protocol.message import Command
 from nodelease.protocol.pool import (
+    AcquisitionReport,
     NodeShortage,
     NodeType,
     PoolNode,
@@ -64,6 +68,7 @@ class Driver:
         self.error = self.report = None
         self.job_limit, self.script_states, self.requirements = math.inf, {}, ScriptRequirements()
         self.call_times_s, self.shortages, self.is_job_limit = [], [], False
+        self.state_fields, self.policy, self.are_jobs_waiting = {}, None, False
 
     def add_holders(self, *states, kind="holder"):
         for state in states:
@@ -87,6 +92,7 @@ class Driver:
                 nodes=self.nodes,
                 transfers=self.transfers,
                 shortages=self.shortages,
+                **self.state_fields,
             )
             self.bridge.handle_state(state, self.now_s)
             if (call := self.bridge.plan_call(self.now_s)) is None:
@@ -96,6 +102,14 @@ class Driver:
                 self.bridge.handle_jobs(self.jobs, self.now_s, copy.copy(self.script_states))
             elif isinstance(call, ReadRequirements):
                 self.bridge.handle_requirements(self.requirements, self.now_s)
+            elif isinstance(call, ReadPolicy):
+                self.bridge.handle_policy(self.policy, self.now_s)
+            elif isinstance(call, FindWaitingJobs):
+                self.bridge.handle_waiting_jobs(self.are_jobs_waiting, self.now_s)
+            elif isinstance(call, AcquireNodes):
+                answer = AcquisitionReport(key=call.order.key, node_count=call.order.node_count)
+                self.bridge.handle_answer(call.order, answer, self.now_s)
+                return call
             elif isinstance(call, ListWindows):
                 self.bridge.handle_windows(self.windows, self.now_s)
             elif isinstance(call, ListNodeTypes):

@@ -8,11 +8,11 @@ import pytest
 
 from nodelease.cli.main import run_command
 from nodelease.integrations.slurm.batch_system import Window
+from nodelease.integrations.slurm.command_line import format_node_list
 from nodelease.integrations.slurm.commands import (
     SlurmSystem,
     check_partition,
     fold_job_ids,
-    format_node_list,
     get_grace_s,
     has_spaced_passes,
     parse_jobs,

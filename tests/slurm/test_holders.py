@@ -31,7 +31,7 @@ def start_holder(monkeypatch):
     def start(answers, *, is_loan=False):
         allocation = MagicMock(**{"read_initial_time_left_s.side_effect": answers})
         monkeypatch.setattr(holder, "SlurmAllocation", lambda: allocation)
-        return holder.run_holder(None, is_loan, None)
+        return holder.run_holder(None, "loan" if is_loan else "holder", None)
 
     return start
 

@@ -9,7 +9,10 @@ import pytest
 
 from tests.documentation import ROOT
 
-CI_CHECK = "check_transfers.py::test_urgent_script_gets_exactly_the_chosen_nodes"
+CI_CHECKS = (
+    "check_transfers.py::test_urgent_script_gets_exactly_the_chosen_nodes",
+    "check_guarantee.py::test_batch_jobs_take_no_reserved_node_and_preempt_no_urgent_command",
+)
 CHECKS = [
     f"{path.name}::{name}"
     for path in sorted(Path(__file__).parent.glob("check_*.py"))
@@ -22,8 +25,8 @@ CHECKS = [
 @pytest.mark.parametrize(
     "check",
     [
-        pytest.param(CI_CHECK, marks=pytest.mark.slow),
-        *(pytest.param(check, marks=pytest.mark.release) for check in CHECKS if check != CI_CHECK),
+        pytest.param(check, marks=pytest.mark.slow if check in CI_CHECKS else pytest.mark.release)
+        for check in CHECKS
     ],
 )
 def test_on_a_real_slurm(check):

@@ -1,5 +1,7 @@
 """`nodelease doctor`."""
 
+import shutil
+
 import typer
 
 from nodelease.cli.common import SiteConfigOption, print_result, print_table
@@ -11,8 +13,12 @@ app = typer.Typer()
 
 @app.command()
 def run_doctor(config_path: SiteConfigOption) -> None:
-    """Check this machine's containment, certificates and clock, and the store. An error exits with 1."""
-    findings = check_machine(load_site_config(config_path))
+    """Check this machine's containment, certificates and clock, etcd and Slurm. An error exits with 1."""
+    findings = check_machine(config := load_site_config(config_path))
+    if config.pool is not None and shutil.which("scontrol"):
+        from nodelease.integrations.slurm.doctor import check_slurm
+
+        findings += check_slurm(config)
     rows = ((finding.check, finding.status, finding.detail) for finding in findings)
     print_result(findings, lambda: print_table(("CHECK", "STATUS", "DETAIL"), rows))
     if any(finding.status == "error" for finding in findings):

@@ -70,7 +70,9 @@ def _format_row(reservation: Reservation) -> tuple[object, ...]:
     return (
         reservation.name,
         reservation.user,
-        reservation.state,
+        f"{reservation.state}, lacks {count}"
+        if (count := reservation.missing_node_count)
+        else reservation.state,
         reservation.node_count,
         reservation.used_node_count,
         format_time(reservation.start_time),

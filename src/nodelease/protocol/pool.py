@@ -10,12 +10,15 @@ from msgspec.structs import force_setattr
 
 from nodelease.protocol.limits import Count, ShortText, truncate_text
 from nodelease.protocol.message import Command
-from nodelease.protocol.resources import Spec
+from nodelease.protocol.resources import Duration, Spec
 
 # held:    submitted, and unable to start until the bridge releases it.
 # refused: it has not started, and never will.
 # unknown: the batch system no longer knows the job, which may have started.
 TransferState = Literal["held", "running", "succeeded", "failed", "refused", "unknown"]
+
+# In the `unavailable` answer to a reservation that is not decided yet. The caller repeats the call.
+AWAITED_NODES_MESSAGE = "the reservation waits for the batch system"
 
 
 class ScriptRequirements(Spec, frozen=True, kw_only=True):
@@ -58,6 +61,50 @@ class NodeShortage(Struct, frozen=True):
     node_count: int
 
 
+class GuaranteeTerms(Spec, frozen=True, kw_only=True):
+    """The batch system has holders that no job preempts, and that get nodes before any waiting job."""
+
+    max_lifetime_s: Duration  # Of one that starts now.
+    lead_s: Duration | None  # Every job of the batch system ends within this time. None: there is no limit.
+
+
+class Maintenance(Spec, frozen=True, kw_only=True):
+    """The batch system needs these nodes back in `remaining_s`."""
+
+    nodes: list[str]
+    remaining_s: Duration
+
+
+class Acquisition(Struct, frozen=True, kw_only=True):
+    """Guaranteed holders that the pool lacks."""
+
+    key: str
+    # standing: holders wait for any nodes, for as long as it takes.
+    # deadline: all of the nodes are free within `remaining_s`, or no job is preempted.
+    # query:    whether holders that are submitted in `start_after_s` would have them within `remaining_s`.
+    kind: Literal["standing", "deadline", "query"]
+    node_count: int
+    lifetime_s: float
+    remaining_s: float = 0.0
+    start_after_s: float = 0.0
+    group_keys: tuple[str, ...] | None = None  # None: a node of any type.
+    excluded_nodes: list[str] = []
+    script_nodes: list[str] = []  # If there are any, the holders follow an urgent script on these.
+    is_stored: bool = True  # False for a reservation that is not accepted yet, which a failover forgets.
+
+
+class AcquisitionReport(Spec, frozen=True, kw_only=True):
+    """The batch system's answer for `node_count` nodes: those that it frees, or why it cannot."""
+
+    key: ShortText
+    node_count: Count
+    nodes: list[str] = []
+    refusal: str | None = None
+
+    def __post_init__(self) -> None:
+        force_setattr(self, "refusal", self.refusal and truncate_text(self.refusal))
+
+
 class PoolReport(Spec, frozen=True, kw_only=True):
     bridge_id: ShortText  # Random for each start.
     version: int | None = None  # Of the last `PoolState`. None replaces any other bridge.
@@ -67,6 +114,11 @@ class PoolReport(Spec, frozen=True, kw_only=True):
     transfers: list[TransferReport] = []
     node_groups: list[NodeGroup] | None = None  # The nodes on which holders can run, once they are known.
     warnings: Annotated[list[ShortText], Meta(max_length=16)] = []  # Why the pool lacks nodes.
+    # Of a new ordinary holder. It is None until the bridge has read it, and the next two.
+    max_lifetime_s: Duration | None = None
+    guarantee: GuaranteeTerms | None = None
+    maintenances: list[Maintenance] = []
+    acquisitions: list[AcquisitionReport] = []
 
 
 class PoolNode(Struct, frozen=True):
@@ -74,6 +126,7 @@ class PoolNode(Struct, frozen=True):
     holder_id: str
     # surplus: it runs nothing, and nobody needs it. leaving: decommissioned, or set aside for a transfer.
     state: Literal["used", "surplus", "leaving", "unreachable"]
+    is_spare: bool = False  # A guaranteed holder that only a pilot needs.
 
 
 class Transfer(Struct, frozen=True, kw_only=True):
@@ -100,3 +153,8 @@ class PoolState(Struct, frozen=True, kw_only=True):
     nodes: list[PoolNode]
     transfers: list[Transfer]
     shortages: list[NodeShortage] = []  # In addition to `missing_node_count`.
+    drained_nodes: list[str] = []  # They get no holder.
+    acquisitions: list[Acquisition] | None = None  # None: this scheduler asks for no guaranteed holders.
+    # Of preemptible holders that no acquisition has yet and that a request may empty, the cheapest first.
+    replaceable_nodes: list[str] = []
+    acquired_nodes: list[str] = []  # The batch system is freeing them for an acquisition.

@@ -290,6 +290,7 @@ class Reservation(Struct, kw_only=True):
     labels: dict[str, str]
     gpus: int
     memory_mb: int
+    missing_node_count: int = 0  # Of `node_count`, those that the cluster cannot keep at present.
 
 
 class Work(Struct, frozen=True, order=True):

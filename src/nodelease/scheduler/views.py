@@ -8,6 +8,7 @@ from typing import Literal
 from nodelease.protocol import resources
 from nodelease.protocol.resources import NodeState, Principal, RankState
 from nodelease.protocol.version import VERSION
+from nodelease.scheduler.batch_pool.guarantees import count_shortages
 from nodelease.scheduler.batch_pool.pool import list_pool_warnings
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
@@ -236,9 +237,10 @@ class LedgerView:
 
     def list_reservations(self) -> list[resources.Reservation]:
         records = sorted(self._ledger.reservations.values(), key=lambda record: record.start_time_s)
-        return list(map(self.build_reservation, records))
+        counts = {demand.id: count for demand, count in count_shortages(self._ledger).items()}
+        return [self.build_reservation(record, counts.get(record.demand_id, 0)) for record in records]
 
-    def build_reservation(self, record: ReservationRecord) -> resources.Reservation:
+    def build_reservation(self, record: ReservationRecord, missing_count: int = 0) -> resources.Reservation:
         spec, is_active = record.spec, record.start_time_s <= self._ledger.now_s
         return resources.Reservation(
             name=spec.name,
@@ -251,6 +253,7 @@ class LedgerView:
             labels=spec.labels,
             gpus=spec.gpus,
             memory_mb=spec.memory_mb,
+            missing_node_count=missing_count,
         )
 
     def list_loans(self) -> list[resources.Loan]:

@@ -25,6 +25,8 @@ class HolderProcess(AgentProcess):
                 self._leave_at_s = now_s + departure_s
             else:
                 self.call_later(departure_s, partial(self._handle_notice, random.choice((0.0, 1.0, 5.0))))
+        else:  # The final request needs every node, and gets no preemptible one.
+            is_firm = True
         self.exit_callbacks[self._node.spool.clear] = None
         self.start_task(self._wait_for_departure())
         return replace(super()._describe_node(), is_firm=is_firm, holder=self.holder)

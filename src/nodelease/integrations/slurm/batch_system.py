@@ -1,13 +1,21 @@
 """What the bridge needs from a batch system. Every `*_s` is a duration from the moment of the call."""
 
+import math
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
 from nodelease.protocol.errors import UnavailableError
-from nodelease.protocol.pool import NodeType, ScriptRequirements, Transfer
+from nodelease.protocol.pool import AcquisitionReport, NodeType, ScriptRequirements, Transfer
 
-JobKind = Literal["holder", "loan", "transfer"]
+# A shortened holder still ends before the maintenance if it waits this long, and is then submitted anew.
+# With --time-min instead, Slurm's backfill gave the elements of an array the minimum.
+RESUBMISSION_INTERVAL_S = 240.0
+MAINTENANCE_MARGIN_S = RESUBMISSION_INTERVAL_S + 60.0
+
+# guaranteed: a holder that nothing preempts. preemptor: it frees the nodes of such holders, and exits.
+JobKind = Literal["holder", "loan", "guaranteed", "preemptor", "transfer"]
+HolderKind = Literal["holder", "short", "loan", "guaranteed"]  # short: it ends before a maintenance.
 # ending: its processes are being killed. failed: it started, and did not exit with code 0.
 # not_started: it has ended without ever having had nodes.
 JobState = Literal["held", "pending", "running", "ending", "succeeded", "failed", "not_started"]
@@ -29,7 +37,7 @@ class Job:
     kind: JobKind
     state: JobState
     node: str = ""  # Of a holder that has started.
-    key: str = ""  # Of a transfer, or of the shortage for which a holder was submitted.
+    key: str = ""  # Of a transfer, or of the shortage or acquisition for which it was submitted.
     user: str | None = None  # None if every job runs under the bridge's account.
     detail: str = ""  # The batch system's own words for the state.
     has_crashed: bool = False  # Its script failed by itself.
@@ -47,10 +55,55 @@ class Job:
 
 @dataclass(frozen=True, slots=True)
 class Window:
-    """Idle nodes that the batch system keeps for a job which it plans to start in `remaining_s`."""
+    """Nodes that the batch system keeps for a job, or for a reservation, that starts in `remaining_s`."""
 
     nodes: frozenset[str]
     remaining_s: float
+
+
+@dataclass(frozen=True, slots=True)
+class SitePolicy:
+    reservations: list[Window]  # The earliest first. No holder may run into one.
+    holder_nodes: frozenset[str]  # Those on which an ordinary holder can run.
+    guarantee_defect: str | None  # Why there can be no guaranteed holder. Otherwise the rest describes those.
+    guaranteed_nodes: frozenset[str] = frozenset()
+    max_time_limit_s: float = 0.0
+    lead_s: float = math.inf  # A waiting one gets any node that is in service within this time.
+
+    def compute_holder_limit_s(self, min_limit_s: float, max_limit_s: float) -> float:
+        return self._compute_limit_s(self.holder_nodes, min_limit_s, max_limit_s)
+
+    def compute_guaranteed_limit_s(self, min_limit_s: float) -> float:
+        return self._compute_limit_s(self.guaranteed_nodes, min_limit_s, self.max_time_limit_s)
+
+    def _compute_limit_s(self, nodes: frozenset[str], min_limit_s: float, max_limit_s: float) -> float:
+        """End before the time by which most nodes have had a reservation. Holders can avoid fewer."""
+        reserved_nodes: set[str] = set()
+        for window in self.reservations:
+            if (limit_s := window.remaining_s - MAINTENANCE_MARGIN_S) >= min_limit_s:
+                reserved_nodes |= window.nodes & nodes
+                if 2 * len(reserved_nodes) > len(nodes):
+                    return min(limit_s, max_limit_s)
+        return max_limit_s
+
+
+@dataclass(frozen=True, slots=True)
+class NodeOrder:
+    """The part of an `Acquisition` that has no jobs yet."""
+
+    key: str
+    job_key: str
+    kind: Literal["standing", "deadline", "query"]
+    node_count: int
+    lifetime_s: float
+    remaining_s: float
+    start_after_s: float
+    excluded_nodes: frozenset[str]
+    acquired_nodes: frozenset[str]  # Other orders count on them.
+    replaceable_nodes: tuple[str, ...]  # Of the bridge's preemptible holders, the cheapest first.
+    max_added_count: int  # The other nodes should replace those, or the pool exceeds `max_nodes`.
+    preemptor_id: str | None = None  # A job that already frees the nodes.
+    is_successor: bool = False  # The holders wait for the nodes of an urgent script, and preempt nothing.
 
 
 class BatchSystem(Protocol):
@@ -69,6 +122,14 @@ class BatchSystem(Protocol):
 
     def list_node_types(self) -> dict[str, NodeType]:
         """Return the type of each node on which a holder can run."""
+
+    def read_policy(self) -> SitePolicy: ...
+
+    def has_waiting_jobs(self) -> bool:
+        """Return whether a job that is not the bridge's waits for nodes."""
+
+    def acquire_nodes(self, order: NodeOrder) -> AcquisitionReport:
+        """Submit guaranteed holders, except for a query or for a deadline that would be missed."""
 
     def submit_holders(self, count: int, excluded_nodes: Collection[str], key: str) -> None:
         """Submit at most `count` jobs, each of which runs an agent on one whole node."""

@@ -7,13 +7,34 @@ one of the other `handle_*` methods. So there is one call at a time, and each fo
 import math
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from nodelease.config import Pool
-from nodelease.integrations.slurm.batch_system import Job, ScriptState, Window
-from nodelease.integrations.slurm.calls import Call, ListJobs, ListNodeTypes, ListWindows, ReadRequirements
+from nodelease.integrations.slurm.batch_system import Job, NodeOrder, ScriptState, SitePolicy, Window
+from nodelease.integrations.slurm.calls import (
+    AcquireNodes,
+    Call,
+    FindWaitingJobs,
+    ListJobs,
+    ListNodeTypes,
+    ListWindows,
+    ReadPolicy,
+    ReadRequirements,
+)
+from nodelease.integrations.slurm.guarantees import GuaranteePlanner
 from nodelease.integrations.slurm.holders import HolderPlanner
 from nodelease.integrations.slurm.transfers import TransferPlanner
+from nodelease.protocol.durations import MAX_DURATION_S
 from nodelease.protocol.limits import truncate_text
-from nodelease.protocol.pool import NodeType, PoolReport, PoolState, ScriptRequirements
+from nodelease.protocol.pool import (
+    AcquisitionReport,
+    GuaranteeTerms,
+    Maintenance,
+    NodeType,
+    PoolReport,
+    PoolState,
+    ScriptRequirements,
+)
 
 SYNC_INTERVAL_S = 1.0
 # From the end of one call to the start of the next, so a slow batch system gets fewer calls.
@@ -21,6 +42,7 @@ CALL_INTERVAL_S = 1.0
 # From the end of a listing only. Any repeated call needs a listing in between, so this bounds their rate.
 URGENT_CALL_INTERVAL_S = 0.05
 URGENT_POLL_INTERVAL_S = 0.25
+POLICY_PAUSE_S = 3.0  # With a short `poll_interval_s`, it leaves time for the other calls.
 NODE_TYPE_INTERVAL_S = 600.0
 NODE_TYPE_RETRY_INTERVAL_S = 60.0
 
@@ -32,6 +54,9 @@ class Bridge:
         self._bridge_id = bridge_id
         self._pool = pool
         self._holders = HolderPlanner(pool, absence_timeout_s, max_loan_s)
+        self._guarantees = GuaranteePlanner(pool, self._holders)
+        self._policy: SitePolicy | None = None
+        self._policy_read_at_s = self._policy_due_s = -math.inf
         self._transfers = TransferPlanner(pool.poll_interval_s)
         self._state: PoolState | None = None
         self._jobs: dict[str, Job] = {}
@@ -42,7 +67,7 @@ class Bridge:
         self._listing_errors: dict[type[Call], str] = {}
 
     def build_report(self, now_s: float) -> PoolReport:
-        return PoolReport(
+        report = PoolReport(
             bridge_id=self._bridge_id,
             version=self._state.version if self._state else None,
             released_holder_ids=[
@@ -54,8 +79,35 @@ class Bridge:
             node_groups=self._holders.node_groups,
             warnings=[
                 truncate_text(warning)
-                for warning in (*self._listing_errors.values(), *self._holders.list_warnings(now_s))
+                for warning in (*self._listing_errors.values(), *self._list_pool_warnings(now_s))
             ],
+            acquisitions=self._guarantees.list_answers(),
+        )
+        return report if self._policy is None else self._add_policy(report, self._policy, now_s)
+
+    def _list_pool_warnings(self, now_s: float) -> list[str]:
+        warnings = [*self._guarantees.list_warnings(), *self._holders.list_warnings(now_s)]
+        if self._pool.min_nodes and self._policy and (defect := self._policy.guarantee_defect):
+            warnings.append(f"the pool's min_nodes are not guaranteed: {defect}")
+        return warnings
+
+    def _add_policy(self, report: PoolReport, policy: SitePolicy, now_s: float) -> PoolReport:
+        age_s, names = (
+            now_s - self._policy_read_at_s,
+            {n.name for n in self._state.nodes} if self._state else set(),
+        )
+        terms = GuaranteeTerms(
+            max_lifetime_s=policy.compute_guaranteed_limit_s(self._pool.min_loan_s),
+            lead_s=policy.lead_s if policy.lead_s < MAX_DURATION_S else None,
+        )
+        maintenances = [
+            Maintenance(nodes=sorted(nodes), remaining_s=max(0.0, window.remaining_s - age_s))
+            for window in policy.reservations
+            if window.remaining_s < MAX_DURATION_S and (nodes := window.nodes & names)
+        ]
+        guarantee = None if policy.guarantee_defect else terms
+        return replace(
+            report, max_lifetime_s=self._holders.time_limit_s, guarantee=guarantee, maintenances=maintenances
         )
 
     def get_wait_s(self, now_s: float) -> float:
@@ -69,7 +121,10 @@ class Bridge:
             self._is_listing_valid = False  # A replaced bridge has submitted that job.
         self._state, self._ended_holder_ids = state, {}
         self._transfers.update_state(state, now_s)
+        is_ordinary = state.acquisitions is None or (self._policy and self._policy.guarantee_defect)
+        self._holders.min_node_count = self._pool.min_nodes if is_ordinary else 0
         self._holders.update_state(state, self._jobs, now_s)
+        self._guarantees.update_state(state, self._jobs, now_s)
 
     def plan_call(self, now_s: float) -> Call | None:
         if now_s < self._get_next_call_time():
@@ -83,12 +138,20 @@ class Bridge:
         return call
 
     def _select_call(self, now_s: float, *, may_refresh: bool) -> Call | None:
+        # First, because the successors of a script must wait in the batch system before it can end.
+        is_informed = self._is_listing_valid and self._node_types_due_s > -math.inf and self._policy
+        if is_informed and (call := self._guarantees.plan_call(now_s)):
+            return call
         if self._is_listing_valid and (call := self._transfers.plan_call(self._jobs, now_s, may_refresh)):
             return call
         listing_time_s = self._get_next_listing_time()
         is_recent = now_s < listing_time_s + 2 * CALL_INTERVAL_S
         # Without its script's state, a request stays active for as long as the file system hangs.
         is_urgent = self._transfers.is_active and self._transfers.are_scripts_readable
+        has_policy_reader = self._state is not None and self._state.acquisitions is not None
+        if now_s >= self._policy_due_s and has_policy_reader and not is_urgent:
+            self._policy_due_s = now_s + self._pool.poll_interval_s + POLICY_PAUSE_S
+            return ReadPolicy()
         if is_recent and not is_urgent and (call := self._holders.plan_call(now_s)):
             return call
         if now_s >= self._node_types_due_s and self._is_listing_valid and not is_urgent:
@@ -126,6 +189,21 @@ class Bridge:
         self._called_at_s = now_s
         self._holders.update_windows(windows, now_s)
 
+    def handle_policy(self, policy: SitePolicy, now_s: float) -> None:
+        self._policy, self._policy_read_at_s = policy, now_s
+        self._listing_errors.pop(ReadPolicy, None)
+        self._holders.update_policy(policy, now_s)
+
+    def handle_waiting_jobs(self, are_jobs_waiting: bool, now_s: float) -> None:
+        self._called_at_s = now_s
+        self._holders.update_waiting_jobs(are_jobs_waiting)
+
+    def handle_answer(self, order: NodeOrder, answer: AcquisitionReport, now_s: float) -> None:
+        self._called_at_s = now_s
+        self._is_listing_valid &= order.kind == "query" or (order.kind == "deadline" and bool(answer.refusal))
+        self._guarantees.handle_answer(order, answer, now_s)
+        self._policy_due_s = now_s if order.kind == "standing" else self._policy_due_s  # It may have changed.
+
     def handle_node_types(self, node_types: dict[str, NodeType], now_s: float) -> None:
         self._called_at_s, self._node_types_due_s = now_s, now_s + NODE_TYPE_INTERVAL_S
         self._listing_errors.pop(ListNodeTypes, None)
@@ -140,14 +218,18 @@ class Bridge:
             self._failed_at_s = now_s
         if isinstance(call, ListNodeTypes):
             self._node_types_due_s = now_s + NODE_TYPE_RETRY_INTERVAL_S
-        if isinstance(call, ListJobs | ListNodeTypes):
+        if isinstance(call, ListJobs | ListNodeTypes | ReadPolicy):
             self._listing_errors[type(call)] = f"the bridge cannot read the batch system's state: {error}"
-        self._is_listing_valid &= is_job_limit or isinstance(call, ListWindows | ListNodeTypes)
+        if isinstance(call, AcquireNodes):
+            self._is_listing_valid = False
+            self._guarantees.handle_error(call.order, str(error), is_job_limit, now_s)
+        is_read = isinstance(call, ListWindows | ListNodeTypes | ReadPolicy | FindWaitingJobs)
+        self._is_listing_valid &= is_job_limit or is_read
         self._holders.handle_result(call, error, is_job_limit)
         self._transfers.handle_result(call, error, now_s)
 
     def _get_next_call_time(self) -> float:
-        if self._transfers.is_active:
+        if self._transfers.is_active or self._guarantees.has_deadline:
             return max(self._listed_at_s + URGENT_CALL_INTERVAL_S, self._failed_at_s + CALL_INTERVAL_S)
         # The batch system may still apply a call that has timed out. The listing should show its effect.
         return max(self._called_at_s + CALL_INTERVAL_S, self._failed_at_s + self._pool.poll_interval_s)
@@ -155,5 +237,8 @@ class Bridge:
     def _get_next_listing_time(self) -> float:
         if not self._is_listing_valid:
             return -math.inf
-        is_urgent = self._transfers.is_active
-        return self._listed_at_s + (URGENT_POLL_INTERVAL_S if is_urgent else self._pool.poll_interval_s)
+        if self._transfers.is_active:
+            return self._listed_at_s + URGENT_POLL_INTERVAL_S
+        return self._listed_at_s + (
+            CALL_INTERVAL_S if self._guarantees.has_deadline else self._pool.poll_interval_s
+        )

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from nodelease.integrations.slurm.batch_system import Window
+from nodelease.integrations.slurm.batch_system import NodeOrder, Window
 from nodelease.protocol.pool import Transfer
 
 
@@ -19,6 +19,21 @@ class ListWindows:
 @dataclass(frozen=True)
 class ListNodeTypes:
     pass
+
+
+@dataclass(frozen=True)
+class ReadPolicy:
+    pass
+
+
+@dataclass(frozen=True)
+class FindWaitingJobs:
+    pass
+
+
+@dataclass(frozen=True)
+class AcquireNodes:
+    order: NodeOrder
 
 
 @dataclass(frozen=True)
@@ -76,6 +91,9 @@ Call = (
     ListJobs
     | ListWindows
     | ListNodeTypes
+    | ReadPolicy
+    | FindWaitingJobs
+    | AcquireNodes
     | SubmitHolders
     | SubmitLoans
     | SubmitTransfer

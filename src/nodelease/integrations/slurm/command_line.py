@@ -3,12 +3,15 @@
 import os
 import pwd
 import re
+import string
 import subprocess
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Collection, Sequence
 from typing import Any
 
 from nodelease.linux import bind_to_parent
 from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.host_lists import format_ordered_host_list, get_sort_key
 
 COMMAND_TIMEOUT_S = 20.0
 
@@ -32,12 +35,35 @@ def parse_records(output: str, first_key: str) -> list[dict[str, str]]:
     return [dict(reversed(re.findall(r"(?:^| )([\w:/]+)=(\S*)", line))) for line in lines]
 
 
+def list_node_states(partition: str) -> dict[str, str]:
+    options = ["--Node", f"--partition={partition}", "--format=%N %T"]
+    rows = (line.split() for line in run_command(["sinfo", "--noheader", *options]).splitlines())
+    return {name: state.rstrip("-") for name, state in rows}  # "-" also means planned.
+
+
+def format_node_list(nodes: Collection[str]) -> str:
+    """Fold only a number at the end of a name. Slurm 22.05 rejects a list such as x1000c[0-1]s0b0n0."""
+    numbers, unnumbered_names = defaultdict(list), []
+    for name in sorted(nodes, key=get_sort_key):
+        if number := name[len(name.rstrip(string.digits)) :]:
+            numbers[name.removesuffix(number)].append(number)
+        else:
+            unnumbered_names.append(name)
+    patterns = (prefix + format_ordered_host_list(group) for prefix, group in numbers.items())
+    return ",".join([*patterns, *unnumbered_names])
+
+
 def run_command(argv: Sequence[str], **options: Any) -> str:
     return run_binary_command(argv, **options).decode(errors="replace")
 
 
 def run_binary_command(
-    argv: Sequence[str], *, stdin: bytes = b"", account: pwd.struct_passwd | None = None, **options: Any
+    argv: Sequence[str],
+    *,
+    stdin: bytes = b"",
+    account: pwd.struct_passwd | None = None,
+    returns_stderr: bool = False,
+    **options: Any,
 ) -> bytes:
     """Return the standard output. The command dies with this process, so it cannot act after a restart."""
     environment = {
@@ -65,4 +91,4 @@ def run_binary_command(
     if process.returncode != 0:
         message = " ".join((process.stderr or process.stdout).decode(errors="replace").split())[:1000]
         raise UnavailableError(f"{argv[0]} exited with code {process.returncode}: {message}")
-    return bytes(process.stdout)
+    return bytes(process.stderr if returns_stderr else process.stdout)

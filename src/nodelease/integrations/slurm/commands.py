@@ -8,7 +8,6 @@ import pwd
 import re
 import secrets
 import shlex
-import string
 import sys
 import tempfile
 import time
@@ -24,23 +23,30 @@ from nodelease.agent.account import create_base_environment, describe_root_alias
 from nodelease.agent.holder_exit import HOLDER_DIRECTORY_NAME
 from nodelease.config import Pool
 from nodelease.directory_markers import require_mounted_directory
+from nodelease.integrations.slurm.acquisitions import NodeAcquirer, format_exclusion
 from nodelease.integrations.slurm.allocation import parse_time_left
 from nodelease.integrations.slurm.batch_system import (
+    HolderKind,
     Job,
     JobKind,
     JobLimitError,
     JobState,
+    NodeOrder,
     ScriptState,
+    SitePolicy,
     Window,
 )
 from nodelease.integrations.slurm.command_line import (
+    format_node_list,
     get_site_variables,
+    list_node_states,
     parse_records,
     run_binary_command,
     run_command,
     show_records,
 )
 from nodelease.integrations.slurm.node_types import apply_pool_settings, read_node_types
+from nodelease.integrations.slurm.policy import read_configuration, read_policy, read_settings
 from nodelease.integrations.slurm.requirements import (
     TASKS_PER_NODE_KEY,
     compute_requirements,
@@ -49,18 +55,18 @@ from nodelease.integrations.slurm.requirements import (
 )
 from nodelease.integrations.slurm.scripts import BatchScript, ScriptDirectories, ScriptReader
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
-from nodelease.protocol.host_lists import format_ordered_host_list, get_sort_key
 from nodelease.protocol.inheritance import unpack_variables
-from nodelease.protocol.pool import NodeType, ScriptRequirements, Transfer
+from nodelease.protocol.pool import AcquisitionReport, NodeType, ScriptRequirements, Transfer
 
 JOB_FIELDS = ("%i", "%j", "%u", "%T", "%Q", "%N", "%S", "%e", "%r", "%k")
-JOB_KINDS: tuple[JobKind, ...] = ("holder", "loan", "transfer")
+JOB_KINDS: tuple[JobKind, ...] = ("holder", "loan", "preemptor", "transfer")  # Each has its own job name.
 WAITING_STATES = ("PENDING", "REQUEUED", "REQUEUE_FED", "REQUEUE_HOLD", "RESV_DEL_HOLD", "SPECIAL_EXIT")
 FAILED_STATES = (
     *("BOOT_FAIL", "CANCELLED", "DEADLINE", "FAILED", "NODE_FAIL"),
     *("OUT_OF_MEMORY", "PREEMPTED", "REVOKED", "TIMEOUT"),
 )
 HOLDER_COMMENT_PREFIX = "shortage:"
+GUARANTEE_COMMENT_PREFIX = "guarantee:"
 # Of a pending job's reason, such as QOSMaxJobsPerUserLimit or PartitionTimeLimit.
 BLOCKING_REASON_PREFIXES = (
     "Account",
@@ -71,7 +77,9 @@ BLOCKING_REASON_PREFIXES = (
     "Max",
     "Partition",
     "QOS",
+    "ReqNodeNotAvail",
 )
+NODE_WAIT_REASON_PREFIXES = ("Resources", "Priority", "Nodes required")
 JOB_LIMIT_PATTERN = r"(Max|Grp)SubmitJob"  # In sbatch's error, such as QOSMaxSubmitJobPerUserLimit.
 MAX_NODE_LIST_LENGTH = 100_000  # Linux limits one argument of a command to 128 KiB.
 MAX_UNSPACED_NODE_COUNT = 400  # See journal/slurm-congestion.md, also for the next.
@@ -115,7 +123,7 @@ class SlurmSystem:
             time.sleep(MOUNT_POLL_INTERVAL_S)
 
     def _check_partitions(self) -> None:
-        pool, settings = self._pool, _read_settings()
+        pool, settings = self._pool, read_settings()
         for name in {pool.partition, pool.loan_partition or pool.partition}:
             partition = _read_partition(name)
             check_partition(partition, pool.holder_time_limit_s if name == pool.partition else 0.0)
@@ -183,7 +191,11 @@ class SlurmSystem:
         return rows
 
     def list_windows(self) -> list[Window]:
-        idle_nodes = {name for name, state in self._list_loan_nodes().items() if state in ("idle", "planned")}
+        idle_nodes = {
+            name
+            for name, state in list_node_states(str(self._pool.loan_partition)).items()
+            if state in ("idle", "planned")
+        }
         if not idle_nodes:
             return []
         rows = _read_job_rows(("%S", "%Y", "%j"), "--states=PENDING")
@@ -195,14 +207,41 @@ class SlurmSystem:
 
     def submit_holders(self, count: int, excluded_nodes: Collection[str], key: str) -> None:
         pool, options = self._pool, [f"--comment={HOLDER_COMMENT_PREFIX}{key}"] if key else []
-        self._submit_array(
-            "holder", pool.partition, count, pool.holder_time_limit_s, excluded_nodes, *options
+        limit_s = self.read_policy().compute_holder_limit_s(pool.min_loan_s, pool.holder_time_limit_s)
+        kind: HolderKind = "short" if limit_s < pool.holder_time_limit_s else "holder"
+        self._submit_array(kind, pool.partition, count, limit_s, excluded_nodes, *options)
+
+    def read_policy(self) -> SitePolicy:
+        return read_policy(self._pool, read_configuration())
+
+    def has_waiting_jobs(self) -> bool:
+        rows = _read_job_rows(("%j", "%r"), "--states=PENDING")
+        return any(
+            name not in self._names.values() and reason.startswith(NODE_WAIT_REASON_PREFIXES)
+            for name, reason in rows
         )
+
+    def acquire_nodes(self, order: NodeOrder) -> AcquisitionReport:
+        partition, comment = (
+            str(self._pool.urgent_partition),
+            f"--comment={GUARANTEE_COMMENT_PREFIX}{order.job_key}",
+        )
+
+        def submit_holders(
+            count: int, limit_s: float, excluded_nodes: Collection[str], options: Sequence[str]
+        ) -> None:
+            while count:
+                count -= self._submit_array(
+                    "guaranteed", partition, count, limit_s, excluded_nodes, comment, *options
+                )
+
+        argv = [*self._create_sbatch_command("preemptor", partition), *self._pool.submit_options, comment]
+        return NodeAcquirer(self._pool, order, argv, submit_holders).acquire_nodes()
 
     def submit_loans(self, count: int, time_limit_s: float, window: Window) -> None:
         # --nodelist would require all of the nodes in each job.
         deadline = f"--deadline={_format_time(window.remaining_s)}"
-        other_nodes = self._list_loan_nodes().keys() - window.nodes
+        other_nodes = list_node_states(str(self._pool.loan_partition)).keys() - window.nodes
         self._submit_array("loan", str(self._pool.loan_partition), count, time_limit_s, other_nodes, deadline)
 
     def submit_transfer(self, transfer: Transfer, start_within_s: float) -> None:
@@ -312,31 +351,28 @@ class SlurmSystem:
 
     def _submit_array(
         self,
-        kind: JobKind,
+        kind: HolderKind,
         partition: str,
         count: int,
         time_limit_s: float,
         excluded_nodes: Collection[str],
         *options: str,
-    ) -> None:
-        settings = _read_settings()  # Each time, because a holder's firmness depends on the present settings.
-        grace_s = get_grace_s(settings, _read_partition(partition))
+    ) -> int:
+        """Return how many jobs it has submitted."""
+        settings = read_settings()  # Each time, because a holder's firmness depends on the present settings.
+        grace_s = None if kind == "guaranteed" else get_grace_s(settings, _read_partition(partition))
         count = min(count, int(settings["MaxArraySize"]))
         program = [sys.executable, "-P", "-m", "nodelease.integrations.slurm.holder"]
         program += [str(self._site_config_path), kind, *([] if grace_s is None else [str(grace_s)])]
         argv = [
-            *self._create_sbatch_command(kind, partition),
+            *self._create_sbatch_command("loan" if kind == "loan" else "holder", partition),
             *("--nodes=1", "--mem=0", f"--array=0-{count - 1}", f"--time={int(time_limit_s // 60)}"),
             "--signal=B:USR1@0",  # With 0 seconds, Slurm sends it only at a preemption.
             *("--chdir=/", f"--output={self._log_directory}/%N.log", "--open-mode=truncate"),
             *self._pool.submit_options,
             *options,
+            *format_exclusion(self._pool, excluded_nodes),
         ]
-        if excluded_nodes:  # The last --exclude replaces the others.
-            node_lists = [
-                o.partition("=")[2] for o in self._pool.submit_options if o.startswith("--exclude=")
-            ]
-            argv.append(f"--exclude={','.join([format_node_list(excluded_nodes), *node_lists])}")
         try:
             output = run_command(argv, stdin=os.fsencode(f"#!/bin/sh\nexec {shlex.join(program)}\n"))
         except UnavailableError as error:
@@ -344,12 +380,7 @@ class SlurmSystem:
                 raise JobLimitError(str(error)) from None
             raise
         _logger.info("submitted %d %s jobs as array %s", count, kind, output.strip())
-
-    def _list_loan_nodes(self) -> dict[str, str]:
-        """Return the state of each node of the loan partition."""
-        options = ["--Node", f"--partition={self._pool.loan_partition}", "--format=%N %T"]
-        rows = (line.split() for line in run_command(["sinfo", "--noheader", *options]).splitlines())
-        return {name: state.rstrip("-") for name, state in rows}  # "-" also means planned.
+        return count
 
 
 def _read_job(job_id: str) -> dict[str, str]:
@@ -395,14 +426,13 @@ def parse_jobs(rows: list[list[str]], job_name: str, own_user: str, *, has_other
             has_timed_out = state_name == "TIMEOUT" and start.isdecimal() and end.isdecimal()
             jobs.append(replace(job, timeout_after_s=int(end) - int(start)) if has_timed_out else job)
         elif user == own_user:
-            key = (
-                comment.removeprefix(HOLDER_COMMENT_PREFIX)
-                if comment.startswith(HOLDER_COMMENT_PREFIX)
-                else ""
-            )
+            has_key = comment.startswith((HOLDER_COMMENT_PREFIX, GUARANTEE_COMMENT_PREFIX))
+            key, kind = comment.partition(":")[2] if has_key else "", kinds[name]
+            if kind == "holder" and comment.startswith(GUARANTEE_COMMENT_PREFIX):
+                kind = "guaranteed"
             is_blocked = reason.startswith(BLOCKING_REASON_PREFIXES)
             jobs.append(
-                Job(job_id, kinds[name], state, nodes, key, None, detail, state_name == "FAILED", is_blocked)
+                Job(job_id, kind, state, nodes, key, None, detail, state_name == "FAILED", is_blocked)
             )
     return jobs
 
@@ -432,7 +462,7 @@ def parse_windows(
     return [Window(frozenset(nodes), start_time - now) for start_time, nodes in sorted(groups.items())]
 
 
-def check_partition(partition: dict[str, str], holder_time_limit_s: float) -> None:
+def check_partition(partition: Mapping[str, str], holder_time_limit_s: float) -> None:
     name, mode, max_time = partition["PartitionName"], partition["OverSubscribe"], partition["MaxTime"]
     if mode.startswith("FORCE") and mode != "FORCE:1":
         raise InvalidInputError(
@@ -464,7 +494,7 @@ def has_spaced_passes(scheduler_parameters: str) -> bool:
     return "defer" in values or (interval_us.isdecimal() and int(interval_us) >= MIN_PASS_INTERVAL_US)
 
 
-def get_grace_s(settings: dict[str, str], partition: dict[str, str]) -> int | None:
+def get_grace_s(settings: Mapping[str, str], partition: Mapping[str, str]) -> int | None:
     """Return the notice that a preempted job of `partition` gets, or None if it is never preempted."""
     name, mode = partition["PartitionName"], partition["PreemptMode"]
     if "SUSPEND" in mode:
@@ -487,28 +517,12 @@ def fold_job_ids(job_ids: Collection[str]) -> list[str]:
     return [f"{id}_[{RangeSet.fromlist(values)}]" if values else id for id, values in indexes.items()]
 
 
-def _read_settings() -> dict[str, str]:
-    return dict(re.findall(r"^(\w+) += (.*)$", run_command(["scontrol", "show", "config"]), re.MULTILINE))
-
-
 def _read_partition(name: str) -> dict[str, str]:
     partitions = parse_records(show_records("partitions"), "PartitionName")
     names = [partition.get("PartitionName") for partition in partitions]
     if name not in names:
         raise InvalidInputError(f"[pool] names the partition {name!r}, and Slurm has {names}")
     return partitions[names.index(name)]
-
-
-def format_node_list(nodes: Collection[str]) -> str:
-    """Fold only a number at the end of a name. Slurm 22.05 rejects a list such as x1000c[0-1]s0b0n0."""
-    numbers, unnumbered_names = defaultdict(list), []
-    for name in sorted(nodes, key=get_sort_key):
-        if number := name[len(name.rstrip(string.digits)) :]:
-            numbers[name.removesuffix(number)].append(number)
-        else:
-            unnumbered_names.append(name)
-    patterns = (prefix + format_ordered_host_list(group) for prefix, group in numbers.items())
-    return ",".join([*patterns, *unnumbered_names])
 
 
 def _format_time(delay_s: float) -> str:

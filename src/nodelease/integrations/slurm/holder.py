@@ -1,6 +1,6 @@
 """The program of a holder job: one agent, until it is decommissioned or preempted or the job's limit is near.
 
-Usage: python -m nodelease.integrations.slurm.holder SITE_CONFIG holder|loan [GRACE_S]
+Usage: python -m nodelease.integrations.slurm.holder SITE_CONFIG holder|short|loan|guaranteed [GRACE_S]
 
 Without GRACE_S, Slurm never preempts the job.
 """
@@ -54,20 +54,23 @@ def _read_node_type(name: str, allocation: SlurmAllocation, timeout_s: float) ->
         return NodeType()
 
 
-def run_holder(config_path: Path, is_loan: bool, grace_s: float | None) -> int:
+def run_holder(config_path: Path, kind: str, grace_s: float | None) -> int:
     config = load_site_config(config_path)
     if (pool := config.pool) is None:
         raise InvalidInputError(f"{config_path} has no [pool] table on this node")
     started_at_s, allocation, timeout_s = read_clock_s(), SlurmAllocation(), config.timeouts.outage_limit_s
     leave_at_s = _read_end_time_s(allocation.read_initial_time_left_s, timeout_s) - END_MARGIN_S
-    if is_loan:  # Slurm's limit is in whole minutes.
+    if kind == "loan":  # Slurm's limit is in whole minutes.
         leave_at_s = min(leave_at_s, started_at_s + config.policy.max_loan_s)
-    # The site may shorten every holder. These kinds are each only as long as a gap in Slurm's plan.
-    is_variable = is_loan or any(option.startswith("--time-min") for option in pool.submit_options)
+    # The site may shorten every holder. The other kinds say nothing of how long the next one lasts.
+    is_variable = kind != "holder" or any(option.startswith("--time-min") for option in pool.submit_options)
     lifetime_s = 0.0 if is_variable else min(leave_at_s - started_at_s, pool.holder_time_limit_s)
     holder = HolderOptions(
         Holder(
-            f"{os.environ['SLURM_ARRAY_JOB_ID']}_{os.environ['SLURM_ARRAY_TASK_ID']}", is_loan, lifetime_s
+            f"{os.environ['SLURM_ARRAY_JOB_ID']}_{os.environ['SLURM_ARRAY_TASK_ID']}",
+            kind == "loan",
+            lifetime_s,
+            kind == "guaranteed",
         ),
         leave_at_s,
         None if grace_s is None else min(max(0.0, grace_s - END_MARGIN_S), config.policy.reclaim_grace_s),
@@ -94,7 +97,7 @@ def run_holder(config_path: Path, is_loan: bool, grace_s: float | None) -> int:
 if __name__ == "__main__":
     path, kind, *grace = sys.argv[1:]
     try:
-        exit_code = run_holder(Path(path), kind == "loan", float(grace[0]) if grace else None)
+        exit_code = run_holder(Path(path), kind, float(grace[0]) if grace else None)
     except NodeleaseError as error:
         sys.exit(f"error: {error}")
     os._exit(exit_code)  # The node's next job would wait for the interpreter's finalization.

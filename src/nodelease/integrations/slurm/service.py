@@ -62,6 +62,15 @@ def _execute_call(system: BatchSystem, bridge: Bridge, call: calls.Call) -> None
         case calls.ListNodeTypes():
             bridge.handle_node_types(system.list_node_types(), read_clock_s())
             return
+        case calls.ReadPolicy():
+            bridge.handle_policy(system.read_policy(), read_clock_s())
+            return
+        case calls.FindWaitingJobs():
+            bridge.handle_waiting_jobs(system.has_waiting_jobs(), read_clock_s())
+            return
+        case calls.AcquireNodes():
+            bridge.handle_answer(call.order, system.acquire_nodes(call.order), read_clock_s())
+            return
         case calls.ReadRequirements():
             bridge.handle_requirements(system.read_requirements(call.job_id), read_clock_s())
             return

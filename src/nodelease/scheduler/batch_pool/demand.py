@@ -38,17 +38,28 @@ def count_obtainable_nodes(ledger: Ledger, constraints: Constraints, same_label:
     return min(sum(group.node_count for group in groups), ledger.config.pool.max_nodes)
 
 
+def list_group_keys(
+    ledger: Ledger, constraints: Constraints, same_label: str | None = None
+) -> tuple[str, ...] | None:
+    """Return the groups whose nodes are suitable, or None if all are."""
+    groups = _list_matching_groups(ledger, _select_label_value(ledger, constraints, same_label))
+    return None if len(groups) == len(ledger.bridge.node_groups) else tuple(sorted(g.key for g in groups))
+
+
 def compute_balance(ledger: Ledger) -> PoolBalance:
+    """With a guaranteed part, `guarantees.py` serves what urgent requests and reservations need."""
     free_nodes: defaultdict[NodeKind, list[Node]] = defaultdict(list)
     for node in sorted(ledger.iterate_unowned_nodes(), key=lambda node: node.leave_time_s):
         if node.is_usable and node.demand_id is None:
-            free_nodes[_get_kind(node)].append(node)
+            free_nodes[get_node_kind(node)].append(node)
     kinds = sorted(free_nodes, key=lambda kind: (kind.has_holder, kind.gpus, len(kind.labels)))
     surplus_nodes: set[Node] = set()
-    needs = [*_iterate_bookings(ledger), *_iterate_needs(ledger, surplus_nodes)]
+    needs = list(_iterate_needs(ledger, surplus_nodes))
+    needs += _iterate_bookings(ledger) if ledger.bridge.guarantee is None else ()
     # Those that any node serves come last, so that they take no scarce one.
     needs.sort(key=lambda need: (not need.is_booked, need.constraints == Constraints(), -need.lifetime_s))
     max_lifetime_s = ledger.config.pool.holder_time_limit_s if ledger.config.pool else 0.0
+    max_lifetime_s = min(max_lifetime_s, ledger.bridge.max_lifetime_s)
     matching_kinds: dict[Constraints, list[NodeKind]] = {}
     missing_counts: Counter[Constraints] = Counter()
     for lifetime_s, count, constraints, is_booked in needs:
@@ -62,7 +73,7 @@ def compute_balance(ledger: Ledger) -> PoolBalance:
             if (
                 count
                 and node.leave_time_s >= ledger.now_s + lifetime_s
-                and constraints.matches_kind(_get_kind(node))
+                and constraints.matches_kind(get_node_kind(node))
             ):
                 surplus_nodes.remove(node)
                 count -= 1
@@ -110,7 +121,11 @@ def _group_shortages(ledger: Ledger, missing_counts: Counter[Constraints]) -> tu
     for constraints, count in missing_counts.items():
         groups = _list_matching_groups(ledger, constraints)
         if not ledger.bridge.node_groups:
-            any_type_count += count if constraints._replace(task_sizes=frozenset()) == Constraints() else 0
+            any_type_count += (
+                count
+                if constraints._replace(task_sizes=frozenset(), needs_firm=False) == Constraints()
+                else 0
+            )
         elif len(groups) == len(ledger.bridge.node_groups):
             any_type_count += count
         elif groups:
@@ -140,9 +155,13 @@ def _list_matching_groups(ledger: Ledger, constraints: Constraints) -> list[Node
     ]
 
 
-def _get_kind(node: Node) -> NodeKind:
+def get_node_kind(node: Node) -> NodeKind:
     kind = _create_kind(node.description, has_holder=node.description.holder is not None)
-    return kind._replace(holder_node_name=node.name) if kind.has_holder else kind
+    return (
+        kind._replace(holder_node_name=node.name, is_firm=node.description.is_firm)
+        if kind.has_holder
+        else kind
+    )
 
 
 def _create_kind(node: NodeType | NodeDescription, *, has_holder: bool) -> NodeKind:

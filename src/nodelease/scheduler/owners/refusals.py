@@ -96,6 +96,7 @@ def refuse_request(ledger: Ledger, run: Run, secured_count: int, silent_count: i
         reason += f"; {silent_count} do not answer" if silent_count else ""
         if (check := run.program_check) and (error_count := len(check.errors.keys() | check.hung_nodes)):
             reason += f"; {error_count} cannot start the command: {check.describe_error()}"
+        reason += f"; {refusal}" if (refusal := ledger.bridge.get_refusal(demand.id)) else ""
     end_run(ledger, run, "refused", reason)
 
 
@@ -168,7 +169,7 @@ def explain_shortage(ledger: Ledger, demand: Demand, secured_count: int, predica
     total_count = count_nodes(all_nodes) + unusable_count
     qualifier = demand.constraints.describe()
     if ledger.config.pool and not demand.constraints.needs_holder:
-        qualifier += " that stay for the walltime"
+        qualifier += " and that stay for the walltime"
     if demand.same_label:
         qualifier += " that have that label, with any value"
     same_label = f" with one value of the label {demand.same_label}" if demand.same_label else ""

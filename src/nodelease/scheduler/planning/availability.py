@@ -259,6 +259,7 @@ def _get_kind(node: Node) -> NodeKind:
         description.holder is not None,
         node.leave_time_s,
         "" if description.holder is None else node.name,
+        description.is_firm,
     )
 
 

@@ -21,6 +21,7 @@ class NodeKind(NamedTuple):
     has_holder: bool
     leave_time_s: float
     holder_node_name: str = ""  # Only a transfer tells nodes apart by name, and it needs holders.
+    is_firm: bool = True  # No batch system preempts it.
 
     @property
     def scarcity(self) -> tuple[int, int, int]:
@@ -35,6 +36,7 @@ class Constraints(NamedTuple):
     needs_holder: bool = False  # A transfer can use only the batch system's nodes.
     task_sizes: frozenset[NodeSize] = frozenset()  # If there are any, one of them must fit on the node.
     excluded_names: frozenset[str] = frozenset()  # The batch system would not start a transfer there.
+    needs_firm: bool = False  # In a pool: an urgent command, or a reservation.
 
     @property
     def scarcity(self) -> tuple[int, int, int]:
@@ -47,6 +49,7 @@ class Constraints(NamedTuple):
             and self.gpus <= kind.gpus
             and self.memory_mb <= kind.memory_mb
             and (kind.has_holder or not self.needs_holder)
+            and (kind.is_firm or not self.needs_firm)
             and kind.holder_node_name not in self.excluded_names
             and (not self.task_sizes or any(_fits_task(kind, size) for size in self.task_sizes))
         )
@@ -62,6 +65,7 @@ class Constraints(NamedTuple):
         parts += [f"{self.memory_mb} MB or more of memory"] if self.memory_mb else []
         return (
             (" with " + " and ".join(parts) if parts else "")
+            + (" that no batch job can preempt" if self.needs_firm else "")
             + (" in holder jobs" if self.needs_holder else "")
             + (" on which the batch system could start the script" if self.excluded_names else "")
         )

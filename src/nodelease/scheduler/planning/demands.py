@@ -21,6 +21,7 @@ REFUSAL_MARGIN_FRACTION = 0.3
 MIN_REJOIN_WAIT_S = 5.0  # Lost nodes have this long to rejoin for a request, unless its cutoff is earlier.
 MAX_KILL_MARGIN_S = 10.0  # Substitutes and a failover need this much of the deadline, or half of it.
 JOB_START_ALLOWANCE_S = 60.0  # A holder must outlast a job's grace and walltime by this much.
+MIN_HOLDER_START_S = 10.0  # From a free node of the batch system until its agent has joined.
 RESTART_PRIORITY = sys.maxsize  # A job that has lost a node has waited once already.
 ANY_NODE = Constraints()
 DRY_RUN_ID = "urgent:"
@@ -53,6 +54,7 @@ class Demand:
     last_reclaim_time_s: float = math.inf  # After it, no node could be emptied before the cutoff.
     min_leave_time_s: float = -math.inf  # Its nodes remain in the cluster until this time,
     min_lifetime_s: float = 0.0  # and for this long after its handoff has started.
+    acquisition_time_s: float = -math.inf  # Until then, the batch system can free nodes for it.
     is_immediate: bool = False
     is_held: bool = False  # It gets no node yet: the batch system has not accepted its script.
     is_restricted: bool = False  # An entry that must leave the headroom, whatever its size.
@@ -133,6 +135,12 @@ def create_urgent_demand(
             needs_holder=True, excluded_names=frozenset(transfer.excluded_nodes)
         )
         min_node_count = max(min_node_count, transfer.min_node_count)
+    elif config.pool:
+        constraints = constraints._replace(needs_firm=True)
+    acquisition_time_s = -math.inf
+    if config.pool and config.pool.urgent_partition and window_s > MIN_HOLDER_START_S and not is_dry_run:
+        start_s = max(MIN_HOLDER_START_S, min(config.pool.transfer_margin_s, window_s / 2))
+        acquisition_time_s = cutoff_time_s - start_s
     return Demand(
         DRY_RUN_ID if is_dry_run else run.owner,
         "urgent",
@@ -152,6 +160,7 @@ def create_urgent_demand(
         last_kill_time_s=start_time_s + window_s - kill_margin_s,
         last_reclaim_time_s=cutoff_time_s - commit_margin_s / 4,
         min_leave_time_s=-math.inf if transfer else cutoff_time_s + record.spec.walltime_s,
+        acquisition_time_s=acquisition_time_s,
         is_immediate=request.is_immediate,
         is_held=transfer is not None and transfer.job_id is None and not is_dry_run,
     )
@@ -164,7 +173,7 @@ def create_reservation_demand(config: SiteConfig, record: ReservationRecord) -> 
         record.spec.user,
         sequence=record.sequence,
         node_count=record.spec.nodes,
-        constraints=create_constraints(record.spec),
+        constraints=create_constraints(record.spec)._replace(needs_firm=config.pool is not None),
         start_time_s=record.start_time_s,
         duration_s=record.spec.duration_s,
         min_leave_time_s=record.end_time_s,

@@ -14,6 +14,7 @@ from nodelease.scheduler.ownership.states import Fenced
 from nodelease.scheduler.planning.availability import Group, Status
 from nodelease.scheduler.planning.bookings import Booking, StepFunction
 from nodelease.scheduler.planning.demands import Demand, create_growth_demand
+from nodelease.scheduler.planning.floors import compute_floors
 from nodelease.scheduler.planning.lateness import get_last_late_cutoff, get_slow_time, is_late
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 
@@ -44,8 +45,9 @@ class Timeline:
         # By pool: the pilots whose allowance could be in other pools, each with its node count there.
         self._divided_pilots: dict[Pool, list[tuple[Pilot, int]]] = defaultdict(list)
         self._floor_allowances: dict[Pilot, PoolCounts] = {}  # Of the pilots that keep some nodes.
-        for pilot in ledger.running_pilots.values():
-            if floor := pilot.record.spec.min_nodes if is_urgent else pilot.record.spec.nodes:
+        floors = compute_floors(ledger, partition, self._available_counts) if is_urgent else {}
+        for pilot in floors if is_urgent else ledger.running_pilots.values():
+            if floor := floors[pilot] if is_urgent else pilot.record.spec.nodes:
                 counts = self._count_reclaimable_nodes(pilot)
                 allowance = self._floor_allowances[pilot] = _subtract_floor(
                     counts, floor, self._list_useless_pools(pilot, counts)

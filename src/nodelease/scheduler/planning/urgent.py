@@ -241,11 +241,16 @@ class RequestPlanner:
             )
         )
         refusal_time_s = self._compute_refusal_time(demand, needs_lost_nodes=booking is not None)
-        if (
-            self._now_s >= refusal_time_s
-            or (demand.is_immediate and schedule.is_exhaustive and not may_fit)
-            or timeline.count_possible_nodes(demand, first_time_s) < count
+        ledger = self._ledger
+        if demand.acquisition_time_s > -math.inf and ledger.bridge.may_acquire_nodes(
+            demand.id, self._now_s, ledger.elected_time_s
         ):
+            is_infeasible = False
+        else:
+            is_infeasible = (demand.is_immediate and schedule.is_exhaustive and not may_fit) or (
+                timeline.count_possible_nodes(demand, first_time_s) < count
+            )
+        if self._now_s >= refusal_time_s or is_infeasible:
             self._plan.assignments.pop(demand.id, None)
             self._plan.refusals[demand.id] = schedule.count_obtainable_nodes(demand)
             return []

@@ -1,0 +1,60 @@
+# Guaranteed nodes beside Slurm
+
+**Problem.** With the manual's configuration every holder was preemptible. One `sbatch` emptied the pool despite `min_nodes`
+and a reservation, which stayed `active` and then got 0 of 2 nodes. Another killed a running urgent command. An 8-hour
+reservation was refused because holders last 4 hours, a request could not reach a node outside the pool, and the pool was
+empty without a warning from 4 hours before a maintenance. All figures here are from Slurm 22.05.8 on one machine.
+
+## A Slurm reservation, or a partition above the batch jobs
+
+Both were tried with Slurm's commands alone, once each: 12 nodes, a queue of one-node jobs of 15 to 55 s with a limit of 60 s,
+and 4 nodes that are needed in 130 s. The figures cover 145 s.
+
+| | A Slurm reservation with holders inside | **Holders in a partition of the top tier** |
+| --- | --- | --- |
+| The site must give | Operator rights. Without them: `Invalid user id` | The use of a partition, which the manual already had |
+| Idle node-seconds | 244, because Slurm drains the chosen nodes | 39, as between any two jobs |
+| Node-seconds that pilots had before the start | 0 | 245, when the holders were submitted 65 s ahead |
+| The last node arrived | 3 s after the start | 59 s before it |
+| A command outside a reservation, and a request beyond the pool | Need the partition too | Included |
+
+Batch jobs lose the same 240 node-seconds either way, but only the partition gives them to pilots. The reservation was not built into
+the bridge. It has one advantage: `scontrol show reservations` shows a later period to Slurm's administrator. Ours is only
+queried every minute, so a maintenance that is put on top of it makes it short instead of being refused.
+
+A reservation for next month must not hold nodes from today on. Nothing precedes a waiting holder of the top tier, so it has a node
+within the longest `MaxTime` of the partitions that it cannot preempt. That is its lead time, and until then `sbatch --test-only` vouches for it.
+
+## Time limits
+
+| Option | Flaw |
+| --- | --- |
+| Extend with `scontrol update` | It needs operator rights, and a bridge that is down ends a command. Backfill would drain the machine for an end that never comes |
+| Replace every 4 hours, with an overlap | It needs free nodes each time, and no command can outlast a holder |
+| **A limit of a year, or until the next maintenance** | A holder stays while the bridge is down, and the bridge must return spare nodes itself |
+
+`min_nodes` is still replaced with an overlap, where `MaxTime` is finite. The scheduler treats an end that is over 180 days away as
+none, because the planner has one pool for each leave time.
+
+We first let `--time-min` shorten holders before a maintenance. The main scheduler ignores it, and the elements of an array that backfill
+started had only the minimum, 5 minutes in place of a year, with no maintenance at all. The bridge now computes the limit, and
+submits waiting holders anew every 4 minutes.
+
+## Preempting for all nodes or for none
+
+- An array is one entry in Slurm's queue, and the main scheduler stops at the first job that waits. So its elements would preempt
+  one after another. A *preemptor* job asks for all nodes instead, and the holders depend on it.
+- For 3 nodes, `--test-only` chose 3 preemptible jobs although 2 nodes were idle. The bridge therefore names the idle nodes, and then its own
+  holders by the cost of their tasks. `--test-only` rejects a `--nodelist` with fewer nodes than `--nodes`, so the rest needs a query of its own.
+- Its estimate omits the victims' end. Jobs that ignored SIGTERM took 55 s with `GraceTime=4`, because `slurmctld` checks a grace
+  every 30 s, and `KillWait` is 30 s. The bridge assumes that much, except for its own holders.
+- In the 0.4 s for which the preemptor ran, its first holder preempted a fourth node for a request of three. The holders now exclude all other nodes.
+- A failover forgot a reservation that was still waiting, the bridge cancelled its jobs, and the repeated call preempted three other holders. The
+  bridge now keeps such jobs for 30 s.
+
+## Two leaks that the scheduler had
+
+- A pilot with a minimum of 2 had 2 preemptible and 2 reserved nodes. When Slurm took the former, the minimum moved onto the latter, and
+  a reserved request was refused. Pinning every minimum on guaranteed nodes would keep such pilots off them, so an active reservation outranks it instead.
+- An urgent script ends its nodes' holders, and any job could follow it. Their successors are submitted before the script is released.
+  `--dependency=afterany` was not used: the nodes of one job complete one by one, and the first would be free for others.

@@ -1,0 +1,212 @@
+"""The guaranteed part of the pool: which holders to ask the batch system for, and when. It does no I/O."""
+
+import math
+import sys
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+
+from nodelease.config import Pool
+from nodelease.integrations.slurm.batch_system import RESUBMISSION_INTERVAL_S, Job, NodeOrder
+from nodelease.integrations.slurm.calls import AcquireNodes, Call, CancelJobs
+from nodelease.integrations.slurm.holders import HolderPlanner, format_key
+from nodelease.protocol.pool import Acquisition, AcquisitionReport, PoolState
+
+QUERY_INTERVAL_S = 60.0
+RETRY_INTERVAL_S = 1.0  # After a failed call for a deadline.
+JOIN_TIME_S = 2.0  # From a holder's first report until the scheduler counts on its node.
+# A standing acquisition changes its key when a script ends, just as its waiting holders are about to start.
+SUCCESSION_TIME_S = 10.0
+STANDING_PREFIX = "standing-"
+UNSTORED_PREFIX = "unstored-"
+REPETITION_TIMEOUT_S = 30.0  # A new leader knows such an acquisition once its caller has repeated the call.
+
+
+@dataclass(slots=True)
+class _Progress:
+    due_s: float = -math.inf
+    incoming_count: int = 0
+    answer: AcquisitionReport | None = None
+
+
+class GuaranteePlanner:
+    """It counts the batch system's jobs by their keys, so a restart duplicates nothing."""
+
+    def __init__(self, pool: Pool, holders: HolderPlanner) -> None:
+        self._pool, self._holders = pool, holders
+        self._state: PoolState | None = None
+        self._received_at_s = 0.0
+        self._acquisitions: dict[str, Acquisition] = {}  # By the key of their jobs, as are the next four.
+        self._progress: dict[str, _Progress] = {}
+        self._incoming_jobs: dict[str, list[Job]] = {}
+        self._preemptor_ids: dict[str, str] = {}
+        self._orphaned_at_s: dict[str, float] = {}
+        self._growth_start_s = math.inf  # Since when standing holders are about to join.
+        self._max_submission_count = sys.maxsize
+
+    @property
+    def has_deadline(self) -> bool:
+        return any(acquisition.kind == "deadline" for acquisition in self._acquisitions.values())
+
+    def update_state(self, state: PoolState, jobs: Mapping[str, Job], now_s: float) -> None:
+        if state.acquisitions is None or state.missing_node_count is None:
+            self._state = None
+            return
+        self._state, self._received_at_s = state, now_s
+        self._acquisitions = {_format_job_key(a, now_s): a for a in state.acquisitions}
+        self._incoming_jobs = defaultdict(list)
+        for job in self._holders.list_incoming_jobs():
+            if job.kind == "guaranteed":
+                self._incoming_jobs[job.key].append(job)
+        self._preemptor_ids = {j.key: j.id for j in jobs.values() if j.kind == "preemptor" and j.is_waiting}
+        orphaned_keys = {*self._incoming_jobs, *self._preemptor_ids} - self._acquisitions.keys()
+        self._orphaned_at_s = {key: self._orphaned_at_s.get(key, now_s) for key in orphaned_keys}
+        if any(acquisition.kind == "standing" for acquisition in state.acquisitions):  # Their nodes are near.
+            self._orphaned_at_s.update(
+                (key, now_s)
+                for key in orphaned_keys & self._preemptor_ids.keys()
+                if key.startswith(STANDING_PREFIX)
+            )
+        self._progress = {key: self._progress.get(key, _Progress()) for key in self._acquisitions}
+        for key, progress in self._progress.items():
+            if (count := len(self._incoming_jobs.get(key, ()))) < progress.incoming_count:
+                progress.due_s = max(progress.due_s, now_s + JOIN_TIME_S)
+            progress.incoming_count = count
+
+    def list_answers(self) -> list[AcquisitionReport]:
+        return [
+            p.answer for key, p in self._progress.items() if p.answer and not key.startswith(STANDING_PREFIX)
+        ]
+
+    def list_warnings(self) -> list[str]:
+        return [
+            f"the pool lacks {acquisition.node_count} guaranteed nodes: {answer.refusal}"
+            for key, acquisition in self._acquisitions.items()
+            if acquisition.kind == "standing" and (answer := self._progress[key].answer) and answer.refusal
+        ][:1]
+
+    def plan_call(self, now_s: float) -> Call | None:
+        """Holders are submitted before others are cancelled, so that some always wait for a free node."""
+        if self._state is None:
+            return None
+        successors = [
+            job
+            for key, at_s in self._orphaned_at_s.items()
+            for job in self._incoming_jobs.get(key, ())
+            if key.startswith(STANDING_PREFIX) and (now_s < at_s + SUCCESSION_TIME_S or not job.is_waiting)
+        ]
+        standing_jobs = (jobs for key, jobs in self._incoming_jobs.items() if key.startswith(STANDING_PREFIX))
+        is_growing = bool(successors) or any(not job.is_waiting for jobs in standing_jobs for job in jobs)
+        self._growth_start_s = min(self._growth_start_s, now_s) if is_growing else math.inf
+        is_growing &= (
+            now_s < self._growth_start_s + SUCCESSION_TIME_S
+        )  # Those may be all that a request lacks.
+        successor_count = len(successors)
+        for key, acquisition in self._acquisitions.items():
+            progress = self._progress[key]
+            count = acquisition.node_count - progress.incoming_count
+            if acquisition.kind == "standing" and count > 0:
+                count, successor_count = count - successor_count, max(0, successor_count - count)
+            is_due = now_s >= progress.due_s
+            if acquisition.kind == "query":
+                is_due |= progress.answer is not None and progress.answer.node_count < count
+            if count > 0 and is_due and not (is_growing and acquisition.kind == "deadline"):
+                order = self._create_order(self._state, key, count, now_s)
+                if (
+                    acquisition.kind == "standing"
+                    or order.preemptor_id
+                    or not self._refuse_order(order, now_s)
+                ):
+                    return AcquireNodes(order)
+        kept_keys = {job.key for job in successors}
+        kept_keys.update(
+            key
+            for key, at_s in self._orphaned_at_s.items()
+            if key.startswith(UNSTORED_PREFIX) and now_s < at_s + REPETITION_TIMEOUT_S
+        )
+        surplus_ids = self._list_surplus_ids(kept_keys)
+        return CancelJobs(surplus_ids, is_waiting_only=True) if surplus_ids else None
+
+    def _list_surplus_ids(self, kept_keys: Collection[str]) -> list[str]:
+        job_ids = []
+        for key in sorted({*self._incoming_jobs, *self._preemptor_ids}.difference(kept_keys)):
+            count = self._acquisitions[key].node_count if key in self._acquisitions else 0
+            jobs = sorted(self._incoming_jobs.get(key, ()), key=lambda job: job.is_waiting)
+            job_ids += [job.id for job in jobs[count:] if job.is_waiting]
+            job_ids += [self._preemptor_ids[key]] if key in self._preemptor_ids and not count else []
+        return job_ids
+
+    def _create_order(self, state: PoolState, key: str, count: int, now_s: float) -> NodeOrder:
+        acquisition, holders = self._acquisitions[key], self._holders
+        excluded_nodes = holders.list_excluded_nodes(now_s).union(acquisition.excluded_nodes)
+        if acquisition.script_nodes:
+            excluded_nodes |= holders.list_other_nodes(()) - set(acquisition.script_nodes)
+        elif acquisition.group_keys is not None:
+            excluded_nodes |= holders.list_other_nodes(acquisition.group_keys)
+        acquired_nodes = set(state.acquired_nodes)
+        for other_key, progress in self._progress.items():
+            acquired_nodes.update(
+                progress.answer.nodes if progress.answer and other_key in self._preemptor_ids else ()
+            )
+        unavailable_nodes = excluded_nodes | acquired_nodes
+        return NodeOrder(
+            acquisition.key,
+            key,
+            acquisition.kind,
+            min(count, self._max_submission_count) if acquisition.kind == "standing" else count,
+            acquisition.lifetime_s,
+            acquisition.remaining_s - (now_s - self._received_at_s),
+            acquisition.start_after_s,
+            excluded_nodes,
+            frozenset(acquired_nodes),
+            tuple(name for name in state.replaceable_nodes if name not in unavailable_nodes),
+            max(
+                0,
+                self._pool.max_nodes
+                - holders.count_pool_nodes(is_guaranteed_only=acquisition.kind == "query"),
+            ),
+            None if self._incoming_jobs.get(key) else self._preemptor_ids.get(key),
+            is_successor=bool(acquisition.script_nodes),
+        )
+
+    def _refuse_order(self, order: NodeOrder, now_s: float) -> bool:
+        """Return whether that needs no call to the batch system."""
+        if order.remaining_s < 0:
+            refusal = "no time is left to start holders"
+        elif order.node_count > order.max_added_count + (order.kind == "deadline") * len(
+            order.replaceable_nodes
+        ):
+            refusal = f"{order.node_count} further nodes exceed the pool's max_nodes={self._pool.max_nodes}"
+        else:
+            return False
+        answer = AcquisitionReport(key=order.key, node_count=order.node_count, refusal=refusal)
+        self.handle_answer(order, answer, now_s)
+        return True
+
+    def handle_answer(self, order: NodeOrder, answer: AcquisitionReport, now_s: float) -> None:
+        progress = self._progress[order.job_key]
+        progress.answer = answer
+        if order.kind == "query":
+            progress.due_s = now_s + QUERY_INTERVAL_S
+        elif answer.refusal:
+            progress.due_s = now_s + self._pool.poll_interval_s
+        if order.node_count == self._max_submission_count:
+            self._max_submission_count *= 2
+
+    def handle_error(self, order: NodeOrder, error: str, is_job_limit: bool, now_s: float) -> None:
+        """Only a limit is an answer. After any other error, the batch system may be restarting."""
+        progress = self._progress[order.job_key]
+        progress.due_s = now_s + (
+            self._pool.poll_interval_s if order.kind == "standing" else RETRY_INTERVAL_S
+        )
+        if is_job_limit or order.kind == "standing":
+            progress.answer = AcquisitionReport(key=order.key, node_count=order.node_count, refusal=error)
+        if is_job_limit and order.kind == "standing":
+            self._max_submission_count = max(1, order.node_count // 2)
+
+
+def _format_job_key(acquisition: Acquisition, now_s: float) -> str:
+    """A new key replaces the waiting holders, whose nodes and time limit may no longer be possible."""
+    if acquisition.kind == "standing":
+        return STANDING_PREFIX + format_key((acquisition.key, now_s // RESUBMISSION_INTERVAL_S))
+    return ("" if acquisition.is_stored else UNSTORED_PREFIX) + format_key(acquisition.key)
