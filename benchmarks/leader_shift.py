@@ -31,6 +31,7 @@ from nodelease.protocol.resources import JobSpec, NodeSelection, PilotSpec, Prin
 from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceHello, ServiceReport
 from nodelease.scheduler.api.routes import MAX_COMMIT_NODE_COUNT
 from nodelease.scheduler.core import Scheduler
+from nodelease.scheduler.service.batch_log import BatchLog
 from nodelease.scheduler.service.ledger_codec import LedgerCodec
 from nodelease.simulation.model_agent import ModelAgent
 from nodelease.verify.metrics import compute_percentile
@@ -57,7 +58,8 @@ class Site:
         )
         self.now_s = 1000.0
         self.scheduler, self.codec = Scheduler(config, 1, [], self.now_s), LedgerCodec()
-        self.codec.batch_log.start_term(1, is_batching=True)
+        self.batch_log = BatchLog()
+        self.codec.node_sets.is_enabled = True
         self.agents: dict[str, ModelAgent] = {}
         self.profile: cProfile.Profile | None = None
         self.step_times_s: list[float] = []
@@ -152,12 +154,15 @@ class Site:
         for call in inbox:
             call(self.now_s)
         output = self.scheduler.run_step(self.now_s)
-        puts, deleted_keys = self.codec.encode_changes(output.records, output.deleted_keys)
+        changes = self.codec.encode_changes(output.records, output.deleted_keys, output.nodes)
+        puts, deleted_keys = self.batch_log.encode_changes(*changes)
         if self.profile:
             self.profile.disable()
         self.step_times_s.append(time.thread_time() - started_at_s)
         self.counts.update(type(record).__name__ for record in output.records)
-        self.counts.update(written_keys=len(puts) + len(deleted_keys))
+        self.counts.update(
+            written_keys=len(puts) + len(deleted_keys), written_bytes=sum(map(len, puts.values()))
+        )
         self.counts.update(received=len(inbox), sent=len(output.messages))
         for role, name, message in output.messages:
             getattr(self, f"_deliver_to_{role}")(name, message)

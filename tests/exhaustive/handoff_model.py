@@ -24,6 +24,7 @@ from nodelease.protocol.node import AgentHello, Grant, Revoke
 from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSpec
 from nodelease.protocol.service_host import RunPilots, ServiceHello, ServiceReport
 from nodelease.scheduler.core import Scheduler
+from nodelease.scheduler.ownership.node_records import build_record
 from nodelease.scheduler.records import decode_records, encode_record
 from nodelease.scheduler.views import LedgerView
 from tests.exhaustive.node import DESCRIPTION, TIMEOUTS, Node
@@ -146,6 +147,7 @@ class Cluster:
 
     def _run_step(self):
         output = self.scheduler.run_step(self.cluster_time_s)
+        output.records += map(build_record, output.nodes)
         failover = self.choose_fault(("a commit",), FAILOVERS) if output.records else None
         if failover is None or failover.is_committed:
             for key in output.deleted_keys:

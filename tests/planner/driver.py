@@ -20,6 +20,7 @@ from nodelease.protocol.node import Grant, RenewNode, Revoke
 from nodelease.protocol.resources import Principal
 from nodelease.protocol.service_host import RunPilots, ServiceHello, ServiceReport
 from nodelease.scheduler.core import Scheduler
+from nodelease.scheduler.ownership.node_records import build_record
 from nodelease.scheduler.records import decode_records, encode_record
 from nodelease.scheduler.views import LedgerView
 from nodelease.simulation.model_agent import OwnershipOverlapError
@@ -147,6 +148,7 @@ class Driver:
         if state.counts["steps"] > MAX_STEP_COUNT:
             raise RuntimeError(f"the scheduler has run more than {MAX_STEP_COUNT=} steps")
         output = self._scheduler.run_step(state.now_s)
+        output.records += map(build_record, output.nodes)
         if output.records or output.deleted_keys:
             self._has_changed = True
             for key in output.deleted_keys:

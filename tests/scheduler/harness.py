@@ -20,6 +20,7 @@ from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSp
 from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceHello, ServiceReport
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.ownership.invariants import check_invariants
+from nodelease.scheduler.ownership.node_records import build_record
 from nodelease.scheduler.records import decode_records, encode_record
 from nodelease.scheduler.views import LedgerView
 
@@ -153,6 +154,7 @@ class Cluster:
 
     def _run_step(self):
         output = self.scheduler.run_step(self.now_s)
+        output.records += map(build_record, output.nodes)
         self.check_ledger()
         assert {record.key for record in output.records}.isdisjoint(output.deleted_keys)
         for key in output.deleted_keys:

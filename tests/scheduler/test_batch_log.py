@@ -4,8 +4,7 @@ import random
 
 import pytest
 
-from nodelease.protocol.errors import NodeleaseError
-from nodelease.scheduler.records import CHECKPOINT_KEY, decode_records
+from nodelease.scheduler.records import CHECKPOINT_KEY
 from nodelease.scheduler.service import batch_log
 from nodelease.scheduler.service.batch_log import BATCH_PREFIX, BatchLog
 
@@ -18,10 +17,22 @@ def apply_changes(values, changes):
             values[key] = value
 
 
-def start_leader(store, term, is_batching):
+class UnbatchedLog:
+    """Commits as release 0.5.0 does without gateways: it moves every entry to its own key."""
+
+    def __init__(self, store):
+        self._store = store
+
+    def encode_changes(self, puts, deleted_keys):
+        values = {}
+        apply_changes(values, BatchLog().decode_changes(self._store) | dict.fromkeys(deleted_keys) | puts)
+        return values, [key for key in self._store if key not in values]
+
+
+def start_leader(store, term):
     log = BatchLog()
     log.decode_changes(store)
-    log.start_term(term, is_batching=is_batching)
+    log.start_term(term)
     return log
 
 
@@ -43,10 +54,10 @@ def test_new_leaders_and_lagging_followers_read_the_committed_values(seed, small
     generator = random.Random(seed)
     keys = [f"ledger/{index}" for index in range(30)]
     store, expected, follower_values, unseen_changes = {}, {}, {}, {}
-    leader, follower = start_leader(store, 0, False), BatchLog()
+    leader, follower = UnbatchedLog(store), BatchLog()
     for step in range(1, 600):
         if generator.random() < 0.03:
-            leader = start_leader(store, step, is_batching=generator.random() < 0.8)
+            leader = start_leader(store, step) if generator.random() < 0.8 else UnbatchedLog(store)
         puts = {
             key: bytes([generator.randrange(3)]) * 20
             for key in generator.sample(keys, generator.randrange(6))
@@ -66,7 +77,7 @@ def test_new_leaders_and_lagging_followers_read_the_committed_values(seed, small
 @pytest.mark.parametrize("changed_count", [1, 50, 1000])
 def test_the_stored_size_follows_the_current_values(changed_count, small_limits):
     store, keys = {}, [f"ledger/{index:04}" for index in range(1000)]
-    leader = start_leader(store, 1, True)
+    leader = start_leader(store, 1)
     commit_changes(leader, store, dict.fromkeys(keys, bytes(40)))
     first_bytes = sum(map(len, store.values()))
     for _ in range(20_000 // changed_count):
@@ -77,22 +88,12 @@ def test_the_stored_size_follows_the_current_values(changed_count, small_limits)
 def test_a_commit_of_many_records_writes_few_keys():
     store = {}
     puts = {f"ledger/nodes/{index}": bytes(190) for index in range(10_000)}
-    assert len(commit_changes(start_leader(store, 1, True), store, puts)) < 20
-
-
-def test_a_leader_without_batches_leaves_a_ledger_that_earlier_releases_read():
-    store, values = {}, {"ledger/a": b"1", "ledger/b": b"2"}
-    commit_changes(start_leader(store, 1, True), store, values)
-    assert all(key.startswith(BATCH_PREFIX) for key in store)
-    with pytest.raises(NodeleaseError, match="upgrade nodelease"):
-        decode_records(store)
-    commit_changes(start_leader(store, 2, False), store, {})
-    assert store == values
+    assert len(commit_changes(start_leader(store, 1), store, puts)) < 20
 
 
 def test_checkpoint_of_the_event_log_stays_under_its_own_key():
     store, part_key = {}, f"{CHECKPOINT_KEY}\x000000"
-    log = start_leader(store, 1, is_batching=True)
+    log = start_leader(store, 1)
     commit_changes(log, store, {CHECKPOINT_KEY: b"first", part_key: b"part", "ledger/a": b"1"})
     commit_changes(log, store, {CHECKPOINT_KEY: b"second"}, [part_key])
     assert {key: store[key] for key in store if not key.startswith(BATCH_PREFIX)} == {

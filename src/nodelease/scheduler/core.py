@@ -53,7 +53,6 @@ from nodelease.scheduler.owners import (
     supervision,
 )
 from nodelease.scheduler.ownership.invariants import check_invariants
-from nodelease.scheduler.ownership.node_records import build_record
 from nodelease.scheduler.ownership.notices import recover_notices
 from nodelease.scheduler.planner import Planner
 from nodelease.scheduler.planning.results import Scope
@@ -67,13 +66,14 @@ MAX_USER_REJECTION_COUNT, REJECTION_WINDOW_S = 10, 60.0
 
 @dataclass(slots=True)
 class Output:
-    """The caller commits `records` and `deleted_keys` in one transaction, before it acts on the rest.
+    """The caller commits `records`, `nodes` and `deleted_keys` in one transaction before all else.
 
-    It encodes the records before the next call, and calls `run_step` again only after it has sent the
+    It encodes them before the next call, and calls `run_step` again only after it has sent the
     messages. If the commit fails, it discards the `Scheduler`.
     """
 
     records: list[Record]
+    nodes: list[Node]
     deleted_keys: list[str]
     messages: list[tuple[PeerRole, str, Message]]  # For a pilot: to its current incarnation.
     fenced_pilots: list[PilotProcess]  # Each gets `PilotFenced`.
@@ -89,7 +89,7 @@ class Output:
                 others.append(item)
                 names.add(item[:2])
         self.messages = others
-        return Output([], [], probes, [], []) if probes else None
+        return Output([], [], [], probes, [], []) if probes else None
 
 
 class Scheduler:
@@ -167,9 +167,13 @@ class Scheduler:
         ledger.record_revocations()
         ledger.outbox, ledger.step = Outbox(), ledger.step + 1
         ledger.postponed_scopes = ledger.stale_scopes.copy()
-        records = [*outbox.records, *map(build_record, outbox.stored_nodes)]
         return Output(
-            records, outbox.deleted_keys, outbox.messages, outbox.fenced_pilots, list(outbox.topics)
+            list(outbox.records),
+            list(outbox.stored_nodes),
+            outbox.deleted_keys,
+            outbox.messages,
+            outbox.fenced_pilots,
+            list(outbox.topics),
         )
 
     def _set_time(self, now_s: float) -> Ledger:

@@ -257,6 +257,15 @@ class Ledger:
         self.save(self.counters)
         return self.counters.epoch
 
+    def get_fence_epoch(self, node: Node) -> int:
+        """Return an epoch above that of `node`. Consecutive fences of a step share one, as a set."""
+        epoch = self.outbox.fence_epoch
+        if epoch != self.counters.epoch or epoch <= max(
+            node.state.epoch, node.report.epoch if node.report else 0
+        ):
+            epoch = self.outbox.fence_epoch = self.issue_epoch()
+        return epoch
+
     def issue_sequence(self) -> int:
         self.counters.sequence += 1
         self.save(self.counters)

@@ -26,5 +26,6 @@ class Outbox:
     revoked_nodes: dict[str, str] = field(default_factory=dict)  # Former owners that no event names yet.
     overdue_s: dict[str, float] = field(default_factory=dict)  # Of those nodes, as in `Event`.
     restarted_runs: list[Run] = field(default_factory=list)  # Urgent ones, whose command is checked again.
+    fence_epoch: int | None = None  # The latest epoch that this step has issued for a fence.
     has_handoff_report: bool = False
     has_complete_handoff: bool = False  # An urgent request has all its proofs, or all its first answers.

@@ -28,7 +28,8 @@ RESERVATION_PREFIX = "ledger-reservations/"
 LOADED_PREFIX = "ledger"
 CHECKPOINT_KEY = "history/checkpoint"  # Outside the ledger's prefix, which release 0.1.0 must decode.
 CALL_PREFIX = "calls/"  # Outside the loaded prefixes, which release 0.4.0 must decode.
-FORMAT_VERSION = 1
+# Releases up to 0.5.0 read only version 1, which every record but a `NodeSetRecord` has. 2 marks batches.
+FORMAT_VERSION = 3
 # An event of these kinds names nodes whose ownership has ended.
 OWNERSHIP_END_KINDS = frozenset(("revoked", "released", "lost", "stopped", "backup_ended")) | {
     "succeeded",
@@ -95,6 +96,20 @@ class NodeRecord(StoredRecord):
     @property
     def key(self) -> str:
         return NODE_PREFIX + self.name
+
+
+class NodeSetRecord(StoredRecord):
+    """The state of several nodes, which replaces that of their `NodeRecord`s and of earlier sets."""
+
+    sequence: tuple[int, int]  # The term, and a number within it.
+    state: NodeRecord  # Without a name, a description and the fields that follow.
+    names: list[str]
+    boot_ids: list[str] = []  # Like the next, it is empty or has an item for each name.
+    preferred_pilots: list[str | None] = []
+
+    @property
+    def key(self) -> str:
+        return f"{LEDGER_PREFIX}node-sets/{self.sequence[0]}.{self.sequence[1]}"
 
 
 class Incarnation(Struct, frozen=True):
@@ -330,6 +345,7 @@ Record = (
     | CheckpointRecord
     | CounterRecord
     | NodeRecord
+    | NodeSetRecord
     | PilotRecord
     | RunRecord
     | RunSummaryRecord
@@ -338,20 +354,20 @@ Record = (
     | EventRecord
 )
 
-_VERSION_BYTE = bytes([FORMAT_VERSION])
+_VERSION_BYTES = (b"\x01", bytes([FORMAT_VERSION]))
 _ENCODER = msgspec.msgpack.Encoder()
 _DECODER: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
 
 
 def encode_record(record: Record) -> bytes:
-    return _VERSION_BYTE + _ENCODER.encode(record)
+    return _VERSION_BYTES[type(record) is NodeSetRecord] + _ENCODER.encode(record)
 
 
 def decode_records(values: Mapping[str, bytes]) -> list[Record]:
     for key, value in values.items():
-        if value[:1] != _VERSION_BYTE:
+        if value[:1] not in _VERSION_BYTES:
             raise NodeleaseError(
                 f"ledger record {key!r} has format version {value[0]}, and this release reads "
-                f"{FORMAT_VERSION}; upgrade nodelease"
+                f"up to {FORMAT_VERSION}; upgrade nodelease"
             )
     return [_DECODER.decode(value[1:]) for value in values.values()]

@@ -2,6 +2,8 @@
 
 from functools import partial
 
+from msgspec.structs import replace
+
 from nodelease.scheduler.leadership.reports import CallFailure, ReplicaReport
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.leadership_driver import LeadershipDriver
@@ -45,6 +47,8 @@ class SimulatedLeadership(LeadershipDriver):
 
     async def _write_report(self, report: ReplicaReport) -> None:
         store = self._site.store
+        if self._site.loop.now_s < self._site.upgrade_time_s:
+            report = replace(report, format_version=1)
 
         def write() -> None:
             store.replica_reports[self._process.name] = report

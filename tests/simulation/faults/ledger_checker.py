@@ -4,14 +4,19 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
 
+from msgspec.structs import replace
+
 from nodelease.protocol.allocation import Accept, OfferOutcome, PilotToScheduler, Release
 from nodelease.scheduler.records import (
     LOADED_PREFIX,
+    NODE_PREFIX,
     EventRecord,
     NodeRecord,
+    NodeSetRecord,
     OfferRecord,
     RunRecord,
     decode_records,
+    encode_record,
 )
 from tests.simulation.faults.event_loop import EventLoop
 from tests.simulation.faults.evidence import Execution, ViolationError
@@ -39,6 +44,7 @@ class LedgerChecker:
             set
         )  # By owner: those that its records name as lost.
         self.values: dict[str, bytes] = {}  # What a load must yield, by the keys of the records.
+        self.stored_nodes: dict[str, NodeRecord] = {}  # What it must yield of each node.
         self._loop, self._counts, self._occupants = loop, counts, occupants
         self._nodes: dict[str, NodeRecord] = {}
         self._latest_grants: dict[str, GrantKey] = {}  # By node.
@@ -52,11 +58,16 @@ class LedgerChecker:
         """Take the changes before `BatchLog`. `cluster_offset_s` is cluster time minus true time."""
         for key in deleted_keys:
             self.values.pop(key, None)
+            self.stored_nodes.pop(key.removeprefix(NODE_PREFIX), None)
+        rewritten_keys = puts.keys() & self.values.keys()
         self.values |= {key: value for key, value in puts.items() if key.startswith(LOADED_PREFIX)}
         for record in decode_records(puts):
             self._loop.log("store", record)
             if isinstance(record, NodeRecord):
                 self._record_node(record, cluster_offset_s)
+            elif isinstance(record, NodeSetRecord):
+                self._counts["rewritten_node_sets" if record.key in rewritten_keys else "node_sets"] += 1
+                self._record_node_set(record, cluster_offset_s)
             elif isinstance(record, OfferRecord):
                 self._record_confirmation(record)
             elif isinstance(record, EventRecord) and record.kind in ("lost", "restarted"):
@@ -87,9 +98,17 @@ class LedgerChecker:
         self._confirmed_nodes[offer.id] = offer.confirmed
         self._counts["confirmed_nodes"] += len(offer.confirmed)
 
+    def _record_node_set(self, node_set: NodeSetRecord, cluster_offset_s: float) -> None:
+        boot_ids, pilots = iter(node_set.boot_ids), iter(node_set.preferred_pilots)
+        for name in node_set.names:
+            record = replace(node_set.state, name=name, description=self.stored_nodes[name].description)
+            record.boot_id, record.preferred_pilot = next(boot_ids, ""), next(pilots, None)
+            if encode_record(record) != encode_record(self.stored_nodes[name]):
+                self._record_node(record, cluster_offset_s)
+
     def _record_node(self, record: NodeRecord, cluster_offset_s: float) -> None:
         key, previous = (record.name, record.epoch), self._nodes.get(record.name)
-        self._nodes[record.name] = record
+        self._nodes[record.name] = self.stored_nodes[record.name] = record
         if previous is not None:
             if record.epoch < previous.epoch or (
                 record.epoch == previous.epoch and record.owner != previous.owner

@@ -1,16 +1,19 @@
 """A scheduler replica: the production `LeaderDriver`, `Peers` and `ClusterClock`, with a model of I/O."""
 
+import sys
 from functools import partial
 from typing import cast
 
 from nodelease.protocol.errors import UnavailableError
-from nodelease.scheduler.records import LOADED_PREFIX
+from nodelease.scheduler.ownership.node_records import build_record, load_node
+from nodelease.scheduler.records import LOADED_PREFIX, NodeRecord, encode_record
 from nodelease.scheduler.service.batch_log import BATCH_PREFIX, BatchLog, Changes
 from nodelease.scheduler.service.cluster_time import TRACKING_INTERVAL_S, ClusterClock
 from nodelease.scheduler.service.driver import LeaderDriver, ResignationError
 from nodelease.scheduler.service.liveness.monitor import ReplicaHeartbeat, ReplicaMonitor
 from nodelease.scheduler.service.peers import Peers
 from nodelease.scheduler.service.replica import COLD_TIMEOUT_FACTOR, UNVERIFIED_TIMEOUT_FACTOR
+from nodelease.scheduler.service.standby import Standby
 from nodelease.store.election import CALL_TIMEOUT_S, FailureDetector, Leadership
 from nodelease.store.writer import FencedWriter
 from nodelease.transport.tls import Identity
@@ -139,16 +142,19 @@ class SimulatedLeader(LeaderDriver):
     async def run(self) -> None:
         replica, store, term = self._replica, self._site.store, self._writer.term
         await self._commit({}, [])
-        values, expected_values = await store.call(
-            replica, lambda: (store.get_prefix(LOADED_PREFIX), dict(self._site.checker.ledger.values))
+        checker = self._site.checker.ledger
+        values, expected_values, expected_nodes = await store.call(
+            replica,
+            lambda: (store.get_prefix(LOADED_PREFIX), dict(checker.values), dict(checker.stored_nodes)),
         )
         earlier_values = replica.mirrored_values
         changes: Changes = {key: None for key in earlier_values if key not in values}
         changes |= {key: value for key, value in values.items() if earlier_values.get(key) != value}
         self._check_load(earlier_values, changes, expected_values)
         replica.standby.add_changes(changes)
+        self._check_nodes(replica.standby, expected_nodes)
         self._load_ledger(term, replica.standby)
-        self._observe_record_changes(self.codec.batch_log)
+        self._observe_record_changes(self.batch_log)
         now_s = self.clock.read_time_s()
         replica.loop.log(replica.name, "leads term", term, "at cluster time", now_s)
         self._site.checker.record_term(now_s)
@@ -167,6 +173,15 @@ class SimulatedLeader(LeaderDriver):
         ):
             raise ViolationError("stored_ledger", f"the load differs from the commits in {keys=}")
         self._site.checker.counts["loaded_batches"] += sum(key.startswith(BATCH_PREFIX) for key in changes)
+
+    def _check_nodes(self, standby: Standby, expected_nodes: dict[str, NodeRecord]) -> None:
+        standby.apply_pending_changes(sys.maxsize)
+        loaded, expected = (
+            {encode_record(build_record(node)) for node in nodes}
+            for nodes in (standby.node_index.nodes.values(), map(load_node, expected_nodes.values()))
+        )
+        if loaded != expected:
+            raise ViolationError("stored_ledger", f"the loaded nodes differ in {sorted(loaded ^ expected)}")
 
     def _observe_record_changes(self, batch_log: BatchLog) -> None:
         encode_changes = batch_log.encode_changes

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from nodelease.scheduler.leadership.ranking import PARTS, Fault, Part, find_fault, rank_replicas
 from nodelease.scheduler.leadership.reports import CallFailure, PeerCounts, ReplicaReport
+from nodelease.scheduler.records import FORMAT_VERSION
 
 Role = Literal["leader", "candidate", "unready"]
 
@@ -139,6 +140,7 @@ class LeadershipDecision:
         self.has_news = False
         return replace(
             self._build_report(now_s),
+            format_version=FORMAT_VERSION,
             needs_answers=self.needs_answers(now_s),
             has_stalled_request=self._has_stalled_request(now_s),
         )
@@ -156,6 +158,10 @@ class LeadershipDecision:
             has_sent_data=self._finished.sends_data,
             answered_times_s=self._finished.answered_times_s,
         )
+
+    def get_format_versions(self, now_s: float) -> dict[str, int]:
+        """Return those of the other replicas that have reported recently."""
+        return {name: report.format_version for name, report in self._get_current_reports(now_s).items()}
 
     def _get_current_reports(self, now_s: float) -> dict[str, ReplicaReport]:
         return {name: r for name, (r, time_s) in self._reports.items() if now_s < time_s + REPORT_LIFETIME_S}

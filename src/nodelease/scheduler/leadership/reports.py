@@ -36,3 +36,4 @@ class ReplicaReport(Struct, frozen=True, array_like=True):
     has_sent_data: bool = False  # For these counts.
     # The `time_s` of the others' reports that it had read before it measured these counts.
     answered_times_s: dict[str, float] = {}
+    format_version: int = 1  # The highest of the ledger that it reads.

@@ -212,7 +212,7 @@ def fence_node(
         kill_time_s = min(kill_time_s, node.drain.kill_time_s)
     kill_time_s = max(kill_time_s, ledger.now_s)
     signal_time_s = ledger.now_s if has_notice else kill_time_s
-    state = Fenced(ledger.issue_epoch(), 0, signal_time_s, kill_time_s, signal_number)
+    state = Fenced(ledger.get_fence_epoch(node), 0, signal_time_s, kill_time_s, signal_number)
     has_owner = node.owner is not None
     apply_event(ledger, node, FenceNode(state))
     if has_owner and kill_time_s > signal_time_s:

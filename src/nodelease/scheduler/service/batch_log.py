@@ -2,8 +2,8 @@
 
 etcd's time for a commit, for its watches and for its compactions grows with the number of keys. So the
 records' keys and values become the entries of batches, and a later entry replaces an earlier one. A record
-is either in the batches or under its own key. When the batches hold too many replaced entries, a commit
-deletes the oldest ones and stores their current entries again.
+that release 0.5.0 has stored under its own key moves into a batch with its next change. When the batches hold
+too many replaced entries, a commit deletes the oldest ones and stores their current entries again.
 """
 
 from collections import OrderedDict
@@ -41,11 +41,9 @@ class BatchLog:
         self._unbatched_keys: set[str] = set()
         self._stored_bytes = self._current_bytes = 0
         self._term = self._batch_number = 0
-        self._is_batching = False
 
-    def start_term(self, term: int, *, is_batching: bool) -> None:
-        """Without `is_batching`, the term's first commit moves every entry to its own key."""
-        self._term, self._is_batching = term, is_batching
+    def start_term(self, term: int) -> None:
+        self._term = term
 
     def decode_changes(self, stored_changes: Mapping[str, bytes | None]) -> Changes:
         """Return the changes of the records' keys. `stored_changes` can be the sum of several commits."""
@@ -74,8 +72,6 @@ class BatchLog:
         self, puts: dict[str, bytes], deleted_keys: list[str]
     ) -> tuple[dict[str, bytes], list[str]]:
         """Return what to put and to delete in the store, for these changes of the records' keys."""
-        if not self._is_batching:
-            return self._unpack_batches(puts, deleted_keys)
         changes: Changes = dict.fromkeys(deleted_keys)
         changes |= puts
         # The checkpoint and the receipts of calls are read by their keys, so no batch may hide them.
@@ -95,18 +91,6 @@ class BatchLog:
             data = batch_puts[batch_key] = _VERSION_BYTE + msgspec.msgpack.encode(entries)
             self._add_batch(batch_key, entries, len(data))
         return batch_puts, deletes
-
-    def _unpack_batches(
-        self, puts: dict[str, bytes], deleted_keys: list[str]
-    ) -> tuple[dict[str, bytes], list[str]]:
-        if not self._batches:
-            return puts, deleted_keys
-        batch_keys, values = list(self._batches), dict[str, bytes]()
-        for batch_key in batch_keys:
-            values |= self._remove_batch(batch_key)
-        for key in deleted_keys:
-            values.pop(key, None)
-        return values | puts, [*deleted_keys, *batch_keys]
 
     def _select_old_batches(self, new_bytes: int) -> list[str]:
         """Return the oldest batches. A large commit moves no more than a small one, unless many follow."""

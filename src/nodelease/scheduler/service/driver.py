@@ -4,11 +4,13 @@
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.core import Output, Scheduler
+from nodelease.scheduler.records import FORMAT_VERSION
+from nodelease.scheduler.service.batch_log import BatchLog
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.ledger_codec import LedgerCodec
 from nodelease.scheduler.service.standby import Standby
@@ -27,7 +29,7 @@ class LeaderDriver(ABC):
 
     def __init__(self, config: SiteConfig, clock: ClusterClock, read_clock_s: Callable[[], float]) -> None:
         self.clock = clock
-        self.codec = LedgerCodec()
+        self.codec, self.batch_log = LedgerCodec(), BatchLog()
         self._config = config
         self._read_clock_s = read_clock_s
         self._heartbeat_interval_s = config.timeouts.leader_timeout_s / HEARTBEATS_PER_TIMEOUT
@@ -62,16 +64,22 @@ class LeaderDriver(ABC):
         self._has_ended, self._resignation_cause, self.successor = True, cause, successor
         self.request_step()
 
+    def apply_format_versions(self, versions: Mapping[str, int]) -> None:
+        """Store sets of nodes from now on if `versions` shows that each of the other replicas reads them."""
+        reader_count = sum(version >= FORMAT_VERSION for version in versions.values())
+        self.codec.node_sets.is_enabled |= reader_count >= len(self._config.scheduler) - 1
+
     def call_after_commit(self, callback: Callable[[], None]) -> None:
         """Call `callback` once the present state is durable, and never if the term ends first."""
         self._commit_callbacks.append(callback)
         self.request_step()
 
     def _load_ledger(self, term: int, standby: Standby) -> None:
-        self.codec.batch_log = standby.batch_log
-        # Only a site with gateways has no replica of a release that cannot read batches.
-        standby.batch_log.start_term(term, is_batching=self._config.gateway.process_count > 0)
+        self.batch_log, self.codec.node_sets = standby.batch_log, standby.node_sets
         records, clock = standby.list_records(self.codec), self.clock
+        standby.batch_log.start_term(term)
+        standby.node_sets.start_term(term)
+        self.apply_format_versions({})
         self.scheduler = Scheduler(
             self._config,
             term,
@@ -117,11 +125,11 @@ class LeaderDriver(ABC):
     async def _publish_output(
         self, output: Output, deliver: Callable[[Output], None], *, needs_commit: bool
     ) -> None:
-        if output.records or output.deleted_keys or needs_commit:
-            changes = self.codec.encode_changes(output.records, output.deleted_keys)
+        if output.records or output.nodes or output.deleted_keys or needs_commit:
+            changes = self.codec.encode_changes(output.records, output.deleted_keys, output.nodes)
             if probes := output.take_probes():
                 deliver(probes)
-            await self._commit(*changes)
+            await self._commit(*self.batch_log.encode_changes(*changes))
         deliver(output)
 
     async def _commit(self, puts: dict[str, bytes], deleted_keys: list[str]) -> None:

@@ -92,6 +92,7 @@ class LeadershipDriver(ABC):
         decision = self.decision
         if (leader := self._peers.leader) is not None and leader.has_authority:
             decision.set_role("leader")
+            leader.apply_format_versions(decision.get_format_versions(now_s))
             if leader.scheduler.ledger.isolation_check is not None:
                 decision.record_stalled_request(now_s)
         else:

@@ -1,18 +1,19 @@
-"""The ledger's records as keys and values of the store.
+"""The ledger's records as keys and values, which `BatchLog` stores.
 
 A large command is stored once, under its own key, because its run's record is rewritten at each change of
 state. A record of any size can be stored.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 from msgspec.structs import replace
 
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.message import Command
+from nodelease.scheduler.entities import Node
 from nodelease.scheduler.records import LEDGER_PREFIX, Record, RunRecord, decode_records, encode_record
-from nodelease.scheduler.service.batch_log import BatchLog
+from nodelease.scheduler.service.node_set_log import NodeSetLog
 from nodelease.store.large_values import MAX_VALUE_BYTES, is_part, join_values, split_value
 
 COMMAND_PREFIX = f"{LEDGER_PREFIX}commands/"
@@ -26,7 +27,7 @@ class LedgerCodec:
     """It must see every value of the ledger that one term reads or writes."""
 
     def __init__(self) -> None:
-        self.batch_log = BatchLog()  # `decode_values` gets what it has decoded.
+        self.node_sets = NodeSetLog()
         self._stored_commands: dict[str, Command] = {}  # By the key of the run's record.
         self._part_keys: dict[str, list[str]] = {}
 
@@ -45,13 +46,15 @@ class LedgerCodec:
         return records
 
     def encode_changes(
-        self, records: Iterable[Record], deleted_keys: Iterable[str]
+        self, records: Iterable[Record], deleted_keys: Iterable[str], nodes: Collection[Node] = ()
     ) -> tuple[dict[str, bytes], list[str]]:
         """Return the values to put and the keys to delete. A key in both is put."""
         puts: dict[str, bytes] = {}
         deletes = list(deleted_keys)
         deletes += [_get_command_key(key) for key in deletes if self._stored_commands.pop(key, None)]
-        for record in records:
+        node_records, empty_set_keys = self.node_sets.encode_changes(nodes, deletes)
+        deletes += empty_set_keys
+        for record in (*records, *node_records):
             if isinstance(record, RunRecord):
                 record = self._separate_command(record, puts, deletes)
             puts[record.key] = encode_record(record)
@@ -61,7 +64,7 @@ class LedgerCodec:
             parts = split_value(key, puts[key])
             puts |= parts
             self._part_keys[key] = list(parts)[1:]
-        return self.batch_log.encode_changes(puts, deletes)
+        return puts, deletes
 
     def _separate_command(self, record: RunRecord, puts: dict[str, bytes], deletes: list[str]) -> RunRecord:
         """Return what to store of `record`, and add the change of its command's key."""

@@ -1,0 +1,159 @@
+"""Stores the nodes that one commit puts into the same state as one `NodeSetRecord`.
+
+A node exists while it has a `NodeRecord`, which is rewritten only when its description changes. Its state is
+that of the latest set that names it, and that of the `NodeRecord` if no set does. A set is deleted when later
+ones name all its nodes, and rewritten when they name most.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Hashable, Iterable, Iterator
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from nodelease.protocol.node import NodeDescription
+from nodelease.scheduler.entities import Node
+from nodelease.scheduler.ownership.node_records import build_record
+from nodelease.scheduler.ownership.states import Granted
+from nodelease.scheduler.records import NODE_PREFIX, NodeRecord, NodeSetRecord, Record
+
+MAX_SET_NODE_COUNT = 1000  # A follower applies one set without a pause.
+MAX_STORED_PER_CURRENT_NAME = 4  # A set with more is rewritten.
+MIN_REWRITTEN_NODE_COUNT = 16
+
+_NO_DESCRIPTION = NodeDescription("", 0)
+
+
+@dataclass(slots=True, eq=False)
+class _NodeSet:
+    record: NodeSetRecord
+    indices: dict[str, int]  # In `record`, of the nodes that no later set names.
+
+
+class NodeSetLog:
+    """It must see every `NodeRecord` and `NodeSetRecord`. A follower may apply them in any order."""
+
+    def __init__(self) -> None:
+        # A replica of release 0.5.0 cannot lead once a set is stored, so until then each node has a record.
+        self.is_enabled = False
+        self._descriptions: dict[str, NodeDescription] = {}  # Of each `NodeRecord`.
+        self._sets: dict[str, _NodeSet] = {}  # By key.
+        self._sets_by_name: dict[str, _NodeSet] = {}
+        self._removed_names: set[str] = set()  # Those of `_sets_by_name` without a `NodeRecord`.
+        self._shrunken_sets: dict[_NodeSet, None] = {}  # Since the latest commit.
+        self._term = self._set_count = 0
+
+    def start_term(self, term: int) -> None:
+        self._term = term
+        self.is_enabled |= bool(self._sets)
+        for name in sorted(self._removed_names):
+            self._remove_from_set(name)
+        self._removed_names.clear()
+
+    def apply_record(self, record: NodeRecord | NodeSetRecord) -> list[NodeRecord]:
+        """Return the complete records of the nodes that `record` changes."""
+        if isinstance(record, NodeRecord):
+            self._descriptions[record.name] = record.description
+            self._removed_names.discard(record.name)
+            return [self._build_record(record.name) if record.name in self._sets_by_name else record]
+        self.apply_deletion(record.key)
+        node_set = self._sets[record.key] = _NodeSet(record, {})
+        self._shrunken_sets[node_set] = None
+        for index, name in enumerate(record.names):
+            previous = self._sets_by_name.get(name)
+            if previous is None or previous.record.sequence < record.sequence:
+                self._remove_from_set(name)
+                self._sets_by_name[name], node_set.indices[name] = node_set, index
+        self._removed_names.update(name for name in node_set.indices if name not in self._descriptions)
+        return [self._build_record(name) for name in node_set.indices if name in self._descriptions]
+
+    def apply_deletion(self, key: str) -> None:
+        """The commit that deletes a set has put its nodes into later sets, or has removed them."""
+        if node_set := self._sets.pop(key, None):
+            self._shrunken_sets.pop(node_set, None)
+            for name in node_set.indices:
+                del self._sets_by_name[name]
+                self._removed_names.discard(name)
+        elif key.startswith(NODE_PREFIX):
+            self._descriptions.pop(name := key.removeprefix(NODE_PREFIX), None)
+            if name in self._sets_by_name:
+                self._removed_names.add(name)
+
+    def encode_changes(
+        self, nodes: Collection[Node], deleted_keys: list[str]
+    ) -> tuple[list[Record], list[str]]:
+        """Return the records that store `nodes`, and the keys to delete besides `deleted_keys`."""
+        for name in [key.removeprefix(NODE_PREFIX) for key in deleted_keys if key.startswith(NODE_PREFIX)]:
+            self._descriptions.pop(name, None)
+            self._remove_from_set(name)
+        records: list[Record] = []
+        for node in nodes:
+            if not self.is_enabled or self._descriptions.get(node.name) is not node.description:
+                self._descriptions[node.name] = node.description
+                records.append(build_record(node))
+        records += map(self._add_set, _group_nodes(nodes) if self.is_enabled else ())
+        empty_keys = []
+        for node_set in self._shrunken_sets:
+            stored_count = len(node_set.record.names)
+            if not node_set.indices:
+                empty_keys.append(self._sets.pop(node_set.record.key).record.key)
+            elif stored_count >= max(
+                MAX_STORED_PER_CURRENT_NAME * len(node_set.indices), MIN_REWRITTEN_NODE_COUNT
+            ):
+                records.append(_drop_former_nodes(node_set))
+        self._shrunken_sets.clear()
+        return records, empty_keys
+
+    def _add_set(self, nodes: list[Node]) -> NodeSetRecord:
+        self._set_count += 1
+        state = replace(
+            build_record(nodes[0]), name="", description=_NO_DESCRIPTION, boot_id="", preferred_pilot=None
+        )
+        record = NodeSetRecord((self._term, self._set_count), state, [node.name for node in nodes])
+        record.boot_ids = [node.state.boot_id for node in nodes if isinstance(node.state, Granted)]
+        if any(preferred_pilots := [node.preferred_pilot for node in nodes]):
+            record.preferred_pilots = preferred_pilots
+        node_set = self._sets[record.key] = _NodeSet(record, {})
+        for index, name in enumerate(record.names):
+            self._remove_from_set(name)
+            self._sets_by_name[name], node_set.indices[name] = node_set, index
+        return record
+
+    def _remove_from_set(self, name: str) -> None:
+        if node_set := self._sets_by_name.pop(name, None):
+            del node_set.indices[name]
+            self._shrunken_sets[node_set] = None
+
+    def _build_record(self, name: str) -> NodeRecord:
+        node_set = self._sets_by_name[name]
+        record, index = node_set.record, node_set.indices[name]
+        return replace(
+            record.state,
+            name=name,
+            description=self._descriptions[name],
+            boot_id=record.boot_ids[index] if record.boot_ids else "",
+            preferred_pilot=record.preferred_pilots[index] if record.preferred_pilots else None,
+        )
+
+
+def _group_nodes(nodes: Iterable[Node]) -> Iterator[list[Node]]:
+    """The key has each input of `build_record` for which a set has no list."""
+    groups: dict[Hashable, list[Node]] = defaultdict(list)
+    for node in nodes:
+        state = replace(node.state, boot_id="") if isinstance(node.state, Granted) else node.state
+        groups[state, node.drain, node.demand_id, node.has_open_notice].append(node)
+    for group in groups.values():
+        for index in range(0, len(group), MAX_SET_NODE_COUNT):
+            yield group[index : index + MAX_SET_NODE_COUNT]
+
+
+def _drop_former_nodes(node_set: _NodeSet) -> NodeSetRecord:
+    record, indices = node_set.record, node_set.indices.values()
+    node_set.record = replace(
+        record,
+        names=list(node_set.indices),
+        boot_ids=record.boot_ids and [record.boot_ids[index] for index in indices],
+        preferred_pilots=record.preferred_pilots and [record.preferred_pilots[index] for index in indices],
+    )
+    node_set.indices = {name: index for index, name in enumerate(node_set.indices)}
+    return node_set.record
