@@ -30,9 +30,9 @@ from nodelease.protocol.node import Grant, NodeDescription
 from nodelease.protocol.resources import JobSpec, NodeSelection, PilotSpec, Principal, UrgentSpec
 from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceHello, ServiceReport
 from nodelease.scheduler.api.routes import MAX_COMMIT_NODE_COUNT
-from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.service.batch_log import BatchLog
 from nodelease.scheduler.service.ledger_codec import LedgerCodec
+from nodelease.simulation.direct_scheduler import DirectScheduler
 from nodelease.simulation.model_agent import ModelAgent
 from nodelease.verify.metrics import compute_percentile
 from nodelease.verify.workload import compute_pilot_sizes
@@ -57,7 +57,7 @@ class Site:
             timeouts=timeouts,
         )
         self.now_s = 1000.0
-        self.scheduler, self.codec = Scheduler(config, 1, [], self.now_s), LedgerCodec()
+        self.scheduler, self.codec = DirectScheduler(config, 1, [], self.now_s), LedgerCodec()
         self.batch_log = BatchLog()
         self.codec.node_sets.is_enabled = True
         self.agents: dict[str, ModelAgent] = {}

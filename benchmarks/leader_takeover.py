@@ -15,10 +15,10 @@ from nodelease.protocol.allocation import NodeCost, PilotHello, Renew
 from nodelease.protocol.message import Command, Message
 from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport
 from nodelease.protocol.resources import PilotSpec, Principal, UrgentSpec
-from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.records import CounterRecord, Incarnation, NodeRecord, PilotRecord, Record
 from nodelease.scheduler.service.ledger_codec import LedgerCodec
 from nodelease.scheduler.service.peers import Peers
+from nodelease.simulation.direct_scheduler import DirectScheduler
 from nodelease.transport.tls import Identity
 
 CONFIG = SiteConfig(store=[], scheduler=[], tls_directory="", output_directory="/")
@@ -88,7 +88,9 @@ def main() -> bool:
         standby.replace_values(values)
         standby.apply_pending_changes(standby.pending_count)
     with print_cpu_time("the term starts"):
-        scheduler = Scheduler(CONFIG, 2, standby.list_records(LedgerCodec()), now_s, 0, standby.node_index)
+        scheduler = DirectScheduler(
+            CONFIG, 2, standby.list_records(LedgerCodec()), now_s, 0, standby.node_index
+        )
         leader: Any = SimpleNamespace(scheduler=scheduler, clock=clock, has_authority=True)
         leader.request_step = lambda: None
         peers.set_leader(leader)

@@ -23,10 +23,10 @@ from nodelease.protocol.message import Command, LeaderAnnouncement
 from nodelease.protocol.node import AgentHello, Grant, Revoke
 from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSpec
 from nodelease.protocol.service_host import RunPilots, ServiceHello, ServiceReport
-from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.ownership.node_records import build_record
 from nodelease.scheduler.records import decode_records, encode_record
 from nodelease.scheduler.views import LedgerView
+from nodelease.simulation.direct_scheduler import DirectScheduler
 from tests.exhaustive.node import DESCRIPTION, TIMEOUTS, Node
 from tests.exhaustive.search import require
 
@@ -130,7 +130,7 @@ class Cluster:
     def elect_leader(self):
         self.term += 1
         records = decode_records(self.store)
-        self.scheduler = Scheduler(CONFIG, self.term, records, self.cluster_time_s, self.clock_id)
+        self.scheduler = DirectScheduler(CONFIG, self.term, records, self.cluster_time_s, self.clock_id)
         self.scheduler.handle_service_message("host", ServiceHello("boot"), self.cluster_time_s)
         if self.pilot_process:
             self._send_as_pilot(PilotHello("a", self.pilot_process.incarnation, ""))

@@ -114,7 +114,7 @@ def restart_an_unverified_clock_at_zero(monkeypatch):
     def start_term(original, clock, leadership):
         original(clock, leadership)
         if leadership.writer and clock.clock_id == leadership.writer.term:
-            clock._offset_s -= clock.read_time_s()
+            clock.offset_s -= clock.read_time_s()
 
 
 TIME_BUGS = {

@@ -132,7 +132,7 @@ class TimeModel:
     def connect_agent(self, name):
         replica = self.replicas[name]
         witness = self.witness and ClockWitness(self.witness[0], self.time.now_s + self.witness[1])
-        replica.clock.record_hello(AgentHello("boot", DESCRIPTION, witness), replica.clock._read_clock_s())
+        replica.clock.record_hello(AgentHello("boot", DESCRIPTION, witness), replica.clock.read_clock_s())
         replica.has_agent = True
         replica.is_informed |= witness is not None and witness.term >= self.clock_id
 

@@ -19,10 +19,10 @@ from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.node import Grant, RenewNode, Revoke
 from nodelease.protocol.resources import Principal
 from nodelease.protocol.service_host import RunPilots, ServiceHello, ServiceReport
-from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.ownership.node_records import build_record
 from nodelease.scheduler.records import decode_records, encode_record
 from nodelease.scheduler.views import LedgerView
+from nodelease.simulation.direct_scheduler import DirectScheduler
 from nodelease.simulation.model_agent import OwnershipOverlapError
 from tests.planner.checks import create_checks
 from tests.planner.model_pilot import ModelPilot
@@ -353,7 +353,9 @@ class Driver:
     def _elect_leader(self):
         state = self.state
         state.trace("a leader starts")
-        self._scheduler = Scheduler(state.config, next(self._terms), decode_records(self._store), state.now_s)
+        self._scheduler = DirectScheduler(
+            state.config, next(self._terms), decode_records(self._store), state.now_s
+        )
         self._view = LedgerView(self._scheduler.ledger, 0.0)
         self._record_change("failover")
         self._read_events()

@@ -3,6 +3,8 @@
 import itertools
 import math
 
+from msgspec.structs import replace
+
 from nodelease.config import Policy, SiteConfig, Timeouts
 from nodelease.protocol.allocation import Accept, Allocation, NodeCost, OfferOutcome, PilotHello, Renew
 from nodelease.protocol.message import Command, LeaderAnnouncement
@@ -18,11 +20,12 @@ from nodelease.protocol.node import (
 )
 from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, UrgentSpec
 from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceHello, ServiceReport
-from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.ownership.invariants import check_invariants
 from nodelease.scheduler.ownership.node_records import build_record
 from nodelease.scheduler.records import decode_records, encode_record
+from nodelease.scheduler.terms import build_unsent_terms
 from nodelease.scheduler.views import LedgerView
+from nodelease.simulation.direct_scheduler import DirectScheduler
 
 START_TIME_S = 1000.0
 NEVER_S = 1e9
@@ -111,7 +114,7 @@ class Cluster:
 
     def elect_leader(self, clock_id=0):
         """Start a new term from the stored records alone."""
-        self.scheduler = Scheduler(
+        self.scheduler = DirectScheduler(
             self.config, next(self._terms), decode_records(self.store), self.now_s, clock_id
         )
         for name in self.agents:
@@ -127,6 +130,13 @@ class Cluster:
 
     def send_report(self, name):
         self.scheduler.handle_agent_message(name, self.agents[name].build_report(self.now_s), self.now_s)
+
+    def build_terms(self, name):
+        """Return the node's present Grant or Revoke, with the fields that all nodes of its set share."""
+        node = self.scheduler.ledger.nodes[name]
+        node.sent_version = None
+        [terms] = build_unsent_terms(self.scheduler.ledger, [node])
+        return replace(terms.message, boot_id=node.granted_boot_id) if node.owner else terms.message
 
     def send_as_pilot(self, name, message):
         self.scheduler.handle_pilot_message(self.processes[name], message, self.now_s)

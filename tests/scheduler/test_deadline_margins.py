@@ -2,6 +2,7 @@
 
 import pytest
 
+from nodelease.protocol.clock import PeerClock
 from tests.scheduler.harness import Cluster
 from tests.scheduler.test_supervision import TIMEOUTS, SupervisedCluster
 
@@ -33,7 +34,9 @@ def test_nodes_stop_starting_the_command_before_the_deadline():
     cluster = Cluster(1)
     deadline_time_s = cluster.now_s + 30
     [name] = cluster.get_run(cluster.request_urgent(1, deadline_s=30)).nodes
-    deadline_at_s = cluster.scheduler.ledger.nodes[name].clock.convert_time(deadline_time_s)
+    agent_clock = PeerClock()
+    agent_clock.record_reading(cluster.now_s, cluster.now_s)
+    deadline_at_s = agent_clock.convert_time(deadline_time_s)
     assert deadline_at_s - cluster.agents[name].grant.rank_command.start_by_s == pytest.approx(0.5, abs=0.01)
 
 

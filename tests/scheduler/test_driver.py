@@ -21,7 +21,7 @@ class PausedLeader(LeaderDriver):
         self.events.append("step")
         if now_s:
             raise EOFError
-        return Output([], [], [], [], [], [])
+        return Output([], [], [], [], [], [], [])
 
     def request_step(self):
         raise NotImplementedError

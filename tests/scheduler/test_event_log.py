@@ -16,7 +16,6 @@ from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.protocol.resources import NodeSelection
 from nodelease.scheduler import pacing
-from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.events import archive
 from nodelease.scheduler.events import log as event_log
 from nodelease.scheduler.events.log import EventLog
@@ -24,6 +23,7 @@ from nodelease.scheduler.nodes import disconnect_agent
 from nodelease.scheduler.owners.pilot_deletion import remove_pilot
 from nodelease.scheduler.owners.pilots import stop_pilot
 from nodelease.scheduler.records import decode_records
+from nodelease.simulation.direct_scheduler import DirectScheduler
 from tests.scheduler import harness
 from tests.scheduler.harness import Cluster
 
@@ -305,7 +305,7 @@ def test_period_that_a_restore_has_lost_has_no_owner_and_no_usage(monkeypatch):
     cluster.advance_time(50)
     backup, backup_time_s = dict(cluster.store), cluster.now_s
     cluster.advance_time(500)
-    monkeypatch.setattr(harness, "Scheduler", partial(Scheduler, previous_time_s=backup_time_s))
+    monkeypatch.setattr(harness, "DirectScheduler", partial(DirectScheduler, previous_time_s=backup_time_s))
     restore_backup(cluster, backup, 1)
     assert asyncio.run(cluster.log.get_usage(None, None, None)).users[0].node_s == pytest.approx(50, abs=2)
     assert asyncio.run(cluster.log.get_node_history("n00", backup_time_s - 1)).owner == "pilot:tomo"

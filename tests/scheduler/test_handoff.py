@@ -4,7 +4,6 @@ from msgspec.structs import replace
 from nodelease.protocol.allocation import Propose, Release
 from nodelease.protocol.errors import ConflictError, InvalidInputError
 from nodelease.protocol.resources import JobSpec, NodeSelection, PilotResize
-from nodelease.scheduler.nodes import build_node_message
 from tests.scheduler.harness import COMMAND, TIMEOUTS, Cluster, ModelAgent
 
 
@@ -299,7 +298,7 @@ def test_grant_that_is_delayed_beyond_its_walltime_still_starts_the_command():
     cluster.advance_time(0.5)
     agent.is_muted_from_grant = True
     cluster.advance_time(20)
-    grant = build_node_message(cluster.scheduler.ledger, cluster.scheduler.ledger.nodes[name])
+    grant = cluster.build_terms(name)
     assert grant.rank_command.start_by_s == pytest.approx(deadline_time_s - 0.5, abs=0.01)
 
 

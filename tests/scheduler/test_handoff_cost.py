@@ -3,7 +3,6 @@
 import pytest
 
 from nodelease.scheduler import planner
-from nodelease.scheduler.nodes import build_node_message
 from nodelease.scheduler.planning.results import Scope
 from tests.scheduler.harness import Cluster
 
@@ -32,9 +31,7 @@ def test_queue_is_not_planned_while_proofs_keep_arriving(monkeypatch, gap_s, is_
         cluster.scheduler.ledger.request_queue_plan()
         cluster.advance_time(gap_s)
         agent.is_muted = agent.is_muted_from_revoke = False
-        agent.apply_message(
-            build_node_message(cluster.scheduler.ledger, cluster.scheduler.ledger.nodes[name])
-        )
+        agent.apply_message(cluster.build_terms(name))
         cluster.send_report(name)
     assert (Scope.ALL not in scopes) == is_deferred
     cluster.advance_time(0)

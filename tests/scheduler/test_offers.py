@@ -8,7 +8,6 @@ from nodelease.protocol.allocation import Accept
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.resources import PilotSpec
 from nodelease.scheduler import planner
-from nodelease.scheduler.nodes import build_node_message
 from nodelease.scheduler.planning.backfill import QueuePlanner
 from tests.hypothesis_settings import UNTIMED_SETTINGS
 from tests.scheduler.harness import Cluster
@@ -78,8 +77,7 @@ def test_terms_of_a_loan_get_no_later_end_after_an_outage_of_unverified_duration
     cluster = create_waiting_cluster(7)
     name = next(iter(cluster.get_loans()))
     cluster.elect_leader(clock_id=2)
-    ledger = cluster.scheduler.ledger
-    assert build_node_message(ledger, ledger.nodes[name]).end_by_s <= cluster.now_s
+    assert cluster.build_terms(name).end_by_s <= cluster.now_s
     cluster.scheduler.extend_run(cluster.scheduler.get_run("urgent", cluster.blocker), 1500, cluster.now_s)
     cluster.advance_time(0.1)
     assert cluster.agents[name].grant.end_by_s == pytest.approx(cluster.get_loans()[name], abs=1)

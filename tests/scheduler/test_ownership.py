@@ -25,7 +25,7 @@ INVALID_EVENTS = {
     "grant_without_a_proof": ("n02", NEW_GRANT),
     "grant_at_an_old_epoch": ("n03", GrantNode(replace(NEW_GRANT.state, epoch=1))),
     "fence_at_an_old_epoch": ("n00", FenceNode(Fenced(1, 0, 0.0, 0.0, 15))),
-    "proof_of_another_epoch": ("n02", AcceptProof(1)),
+    "proof_of_another_epoch": ("n02", AcceptProof(0)),
     "reclaim_of_a_command": ("n01", ReclaimNode("urgent:u", 0.0)),
     "shorter_grant": ("n01", AmendGrant(0.0, None)),
 }

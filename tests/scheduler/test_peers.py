@@ -1,4 +1,5 @@
 import asyncio
+import math
 from unittest.mock import Mock
 
 import pytest
@@ -43,7 +44,7 @@ class Failover:
 
     def __init__(self, cluster):
         self.cluster, self.greeted_names, self._inbox = cluster, [], []
-        self.clock = Mock(read_time_s=lambda: cluster.now_s)
+        self.clock = Mock(read_time_s=lambda: cluster.now_s, read_clock_s=lambda: cluster.now_s, offset_s=0.0)
         self.peers = Peers(self.clock)
         self.standby = self.peers.create_standby()
         self.standby.replace_values(cluster.store)
@@ -55,9 +56,19 @@ class Failover:
             self._connect_peer("service", name, PilotHello(name, process.incarnation, "https://pilot"))
 
     def _connect_peer(self, role, name, hello):
-        connection = self.connections[name] = Mock(peer=Identity(role, name))
+        connection = self.connections[name] = Mock(
+            peer=Identity(role, name), serial_number=len(self.connections)
+        )
         connection.send = lambda message, *_: self._inbox.append((name, message))
-        self.peers.handle_message(connection, hello)
+        self.send_message(name, hello)
+
+    def send_message(self, name, message):
+        connection = self.connections[name]
+        self.peers.select_handler(connection.peer).on_message(connection, message)
+
+    def close_connection(self, name):
+        connection = self.connections[name]
+        self.peers.select_handler(connection.peer).on_close(connection)
 
     def start_term(self):
         config, records = self.cluster.config, self.standby.list_records(LedgerCodec())
@@ -65,7 +76,7 @@ class Failover:
         self.scheduler = Scheduler(
             replace(config, timeouts=timeouts), 9, records, self.cluster.now_s, 0, self.standby.node_index
         )
-        self.peers.set_leader(Mock(scheduler=self.scheduler, clock=self.clock))
+        self.peers.set_leader(Mock(scheduler=self.scheduler, clock=self.clock, authority_end_s=math.inf))
         return self.scheduler.ledger
 
     def run_steps(self, count, interval_s):
@@ -82,8 +93,8 @@ class Failover:
                     self.cluster.agents[name].apply_message(message)
             for name in self.greeted_names:
                 agent = self.cluster.agents.get(name)
-                message = agent.build_report(self.cluster.now_s) if agent else Renew(0.0, 0)
-                self.peers.handle_message(self.connections[name], message)
+                message = replace(agent.build_report(self.cluster.now_s), term=9) if agent else Renew(0.0, 0)
+                self.send_message(name, message)
 
 
 @pytest.fixture
@@ -132,7 +143,7 @@ def test_only_a_node_whose_agent_is_unchanged_and_connected_is_usable_before_its
     cluster.agents["n00"].boot_id = "boot2"
     cluster.agents["n01"].description = NodeDescription("host:2", slots=1)
     failover = Failover(cluster)
-    failover.peers.handle_close(failover.connections["n02"])
+    failover.close_connection("n02")
     ledger = failover.start_term()
-    failover.peers.handle_close(failover.connections["n03"])
+    failover.close_connection("n03")
     assert [node.name for node in ledger.quarantined_nodes] == ["n00", "n01", "n02", "n03"]

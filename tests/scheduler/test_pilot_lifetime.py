@@ -7,8 +7,8 @@ import pytest
 from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import ConflictError, NotFoundError, UnavailableError
 from nodelease.protocol.resources import PilotSpec
-from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.owners import incarnations, pilot_deletion, pilots
+from nodelease.simulation.direct_scheduler import DirectScheduler
 from tests.scheduler.harness import Cluster
 
 DAY_S = 86_400
@@ -211,7 +211,7 @@ def test_allocation_states_the_period_since_the_last_report_of_tasks(monkeypatch
     report_time_s = cluster.now_s
     for _ in range(term_count):
         monkeypatch.setattr(
-            "tests.scheduler.harness.Scheduler", partial(Scheduler, previous_time_s=cluster.now_s)
+            "tests.scheduler.harness.DirectScheduler", partial(DirectScheduler, previous_time_s=cluster.now_s)
         )
         cluster.elect_leader()
         cluster.advance_time(5)
@@ -224,7 +224,7 @@ def test_allocation_states_the_period_since_the_last_report_of_tasks(monkeypatch
 def test_period_without_reports_outlasts_a_term_and_ends_at_the_next_report(monkeypatch):
     def get_period_start_after_election():
         monkeypatch.setattr(
-            "tests.scheduler.harness.Scheduler", partial(Scheduler, previous_time_s=cluster.now_s)
+            "tests.scheduler.harness.DirectScheduler", partial(DirectScheduler, previous_time_s=cluster.now_s)
         )
         cluster.elect_leader()
         scheduler = cluster.scheduler

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from nodelease.protocol.resources import NodeSelection, Principal, UrgentSpec
-from nodelease.scheduler import handoff_state, reconcile, terms_queue
+from nodelease.scheduler import handoff_state, reconcile
 from nodelease.scheduler.planning import backfill, offers, plan, reclaims
 from nodelease.scheduler.planning.plan import compute_plan
 from nodelease.scheduler.planning.results import Scope
@@ -87,21 +87,6 @@ def test_no_step_of_a_drain_or_its_end_changes_all_nodes(monkeypatch, grace_s):
     assert max(len(event.nodes) for event in events) <= 20
 
 
-def test_a_small_request_does_not_wait_for_the_messages_of_a_large_job(monkeypatch):
-    monkeypatch.setattr(terms_queue, "MAX_STEP_NODE_COUNT", 5)
-    cluster = Cluster(60)
-    cluster.start_pilot("a", 3)
-    job_id = cluster.submit_job(57, 100)
-    scheduler = cluster.scheduler
-    scheduler.extend_run(scheduler.get_run("job", job_id), 200, cluster.now_s, is_admin=True)
-    spec = UrgentSpec(id="u", nodes=3, deadline_s=60, walltime_s=60, grace_s=0, command=COMMAND)
-    scheduler.request_urgent(spec, Principal("user", "admin"), cluster.now_s)
-    outputs = [scheduler.run_step(cluster.now_s) for _ in range(20)]
-    steps = [[name for role, name, _ in output.messages if role == "agent"] for output in outputs]
-    assert set(cluster.list_nodes_of("pilot:a")) <= set(steps[0]) and len(steps[0]) == 8
-    assert sorted(name for names in steps for name in names) == sorted(cluster.agents)
-
-
 def test_large_jobs_do_not_start_in_one_plan(monkeypatch):
     starting_counts, plan_entries = [], backfill.QueuePlanner.plan_entries
 
@@ -162,15 +147,10 @@ def test_large_handoff_waits_longer_for_a_silent_node(monkeypatch):
     assert any(node.quarantine for node in nodes)
 
 
-def test_grants_with_long_node_lists_are_paced_and_not_repeated(monkeypatch):
-    for name, value in (("MAX_STEP_NODE_COUNT", 5), ("MAX_STEP_LIST_BYTES", 1), ("LIST_BYTES_PER_S", 8)):
-        monkeypatch.setattr(terms_queue, name, value)
+def test_node_list_is_not_repeated_to_a_running_rank():
     cluster = Cluster(20)
     job_id = cluster.submit_job(20, 1000)
-    cluster.advance_time(9.5)
-    ranks = [agent.grant.rank_command for agent in cluster.agents.values() if agent.grant]
-    assert [rank.node_list for rank in ranks] == ["n[00-19]"] * 10
-    cluster.advance_time(11)
+    assert [agent.grant.rank_command.node_list for agent in cluster.agents.values()] == ["n[00-19]"] * 20
     scheduler = cluster.scheduler
     scheduler.extend_run(scheduler.get_run("job", job_id), 2000, cluster.now_s, is_admin=True)
     cluster.advance_time(0.1)

@@ -4,7 +4,6 @@ import pytest
 from msgspec.structs import replace
 
 from nodelease.config import SchedulerReplica
-from nodelease.scheduler.nodes import build_node_message
 from tests.scheduler.harness import Cluster
 
 
@@ -120,7 +119,7 @@ def test_unreachable_victim_is_replaced_while_the_others_still_make_progress():
         cluster.advance_time(0.02)
         agent, node = cluster.agents[name], cluster.scheduler.ledger.nodes[name]
         agent.is_muted = False
-        agent.apply_message(build_node_message(cluster.scheduler.ledger, node))
+        agent.apply_message(cluster.build_terms(node.name))
         cluster.send_report(name)
     cluster.advance_time(0)
     assert cluster.get_run(request_id).status == "granted"

@@ -9,10 +9,9 @@ from nodelease.protocol.errors import ConflictError, ForbiddenError, Unavailable
 from nodelease.protocol.host_lists import expand_host_list
 from nodelease.protocol.node import NodeReport
 from nodelease.protocol.resources import Principal, UrgentSpec
-from nodelease.scheduler.core import Scheduler
-from nodelease.scheduler.nodes import build_node_message
 from nodelease.scheduler.owners.limits import check_urgent_limits
 from nodelease.scheduler.records import decode_records
+from nodelease.simulation.direct_scheduler import DirectScheduler
 from tests.scheduler.harness import COMMAND, Cluster, ModelAgent
 from tests.scheduler.test_pool import PoolCluster
 
@@ -82,7 +81,7 @@ def test_new_leader_extends_no_command_before_it_knows_when_the_holders_end():
     cluster = PoolCluster()
     cluster.add_holders("h1", lifetime_s=300)
     request_id = cluster.request_urgent(1)
-    cluster.scheduler = Scheduler(cluster.config, 5, decode_records(cluster.store), cluster.now_s)
+    cluster.scheduler = DirectScheduler(cluster.config, 5, decode_records(cluster.store), cluster.now_s)
     with pytest.raises(UnavailableError, match="have not yet reported"):
         extend_request(cluster, request_id, 3600)
 
@@ -160,5 +159,4 @@ def test_grant_permits_no_start_after_an_outage_of_unverified_duration():
     cluster = Cluster(1)
     cluster.request_urgent(1)
     cluster.elect_leader(clock_id=2)
-    ledger = cluster.scheduler.ledger
-    assert build_node_message(ledger, ledger.nodes["n00"]).rank_command.start_by_s == -math.inf
+    assert cluster.build_terms("n00").rank_command.start_by_s == -math.inf

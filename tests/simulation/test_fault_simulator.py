@@ -36,7 +36,14 @@ def test_seeds_reach_every_kind_of_fault_and_work():
         *("workers", "failed_lookups"),
         *("extensions", "restarted_ranks", "supervised_kills"),
         *("world_ranks", "failed_worlds", "lost_worlds", "steps", "forbidden_steps", "refused_steps"),
-        *("snapshots", "deleted_files", "node_sets", "rewritten_node_sets"),
+        *(
+            "snapshots",
+            "deleted_files",
+            "node_sets",
+            "rewritten_node_sets",
+            "gateway_faults",
+            "lost_gateways",
+        ),
     }
     profiles_by_name = {
         "feasible_requests": FEASIBILITY_PROFILES,

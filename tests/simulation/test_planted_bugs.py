@@ -15,9 +15,10 @@ from nodelease.launch.world import World
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.driver import PilotDriver
 from nodelease.protocol.allocation import OfferOutcome
-from nodelease.protocol.node import RenewNode
 from nodelease.protocol.resources import Principal
 from nodelease.scheduler import nodes
+from nodelease.scheduler.agents.messages import Authority
+from nodelease.scheduler.agents.table import NO_AUTHORITY, AgentTable
 from nodelease.scheduler.api import step_routes
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners import runs, supervision
@@ -68,8 +69,11 @@ def send_before_commit(monkeypatch, is_early):
     async def publish_output(original, leader, output, deliver, *, needs_commit):
         early = [item for item in output.messages if is_early(item[2])]
         late = [item for item in output.messages if not is_early(item[2])]
-        deliver(replace_fields(output, messages=early, fenced_pilots=[]))
-        await original(leader, replace_fields(output, messages=late), deliver, needs_commit=needs_commit)
+        early_terms = [terms for terms in output.terms if is_early(terms.message)]
+        late_terms = [terms for terms in output.terms if not is_early(terms.message)]
+        deliver(replace_fields(output, terms=early_terms, messages=early, fenced_pilots=[]))
+        late_output = replace_fields(output, terms=late_terms, messages=late)
+        await original(leader, late_output, deliver, needs_commit=needs_commit)
 
     wrap_function(monkeypatch, LeaderDriver, "_publish_output", publish_output)
 
@@ -130,12 +134,18 @@ def recall_loan_early(monkeypatch):
 
 
 def renew_node_leases_only_from_pilot(monkeypatch):
-    def send(original, ledger, role, name, message):
-        if not isinstance(message, RenewNode):
-            original(ledger, role, name, message)
-
-    wrap_function(monkeypatch, Ledger, "send", send)
+    monkeypatch.setattr(AgentTable, "_renew_lease", lambda table, agent, now_s: None)
     monkeypatch.setattr(Ownership, "extend_lease", lambda *_: None)
+
+
+def renew_node_leases_without_authority(monkeypatch):
+    def handle_replica_message(original, table, message):
+        if isinstance(message, Authority) and message.term >= 0:
+            message = replace(message, end_time_s=math.inf)
+        if message != NO_AUTHORITY:
+            original(table, message)
+
+    wrap_function(monkeypatch, AgentTable, "handle_replica_message", handle_replica_message)
 
 
 def refuse_when_victims_need_time(monkeypatch):
@@ -279,6 +289,7 @@ CASES = [  # (plant_bug, profile, expected_checks)
     (omit_return_margin, "scheduler", {"loan_return"}),
     (recall_loan_early, "none", {"firm_loan"}),
     (renew_node_leases_only_from_pilot, "pilot", {"outage_kills_nothing"}),
+    (renew_node_leases_without_authority, "mixed", {"one_attempt"}),
     (kill_at_signal_time, "none", {"notice_period"}),
     (refuse_when_victims_need_time, "none", {"feasible_request"}),
     (never_report_settled_queue, "none", {"liveness"}),
@@ -310,8 +321,24 @@ def crash_only_all_replicas(monkeypatch):
     monkeypatch.setattr(Injector, "start", start)
 
 
+def isolate_leader_with_nodes(monkeypatch):
+    def start(injector):
+        def cut_network():
+            replicas = injector._cluster.list_replicas()
+            side = [*(r.name for r in replicas if r.leader), *list(injector._cluster.nodes)[:2]]
+            injector._partition(side, [name for name in injector._list_machines() if name not in side])
+
+        injector._loop.call_later(8.0, cut_network)
+
+    monkeypatch.setattr(Injector, "start", start)
+    monkeypatch.setattr("tests.simulation.faults.injector.DURATIONS_S", (100.0,))
+
+
 # The profile's own faults expose these bugs in fewer than 1 of 100 seeds.
-FAULT_SELECTIONS = {ignore_clock_witnesses: crash_only_all_replicas}
+FAULT_SELECTIONS = {
+    renew_node_leases_without_authority: isolate_leader_with_nodes,
+    ignore_clock_witnesses: crash_only_all_replicas,
+}
 
 
 @pytest.mark.parametrize(("plant_bug", "profile", "expected_checks"), CASES)

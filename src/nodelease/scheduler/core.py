@@ -10,14 +10,7 @@ from nodelease.protocol.allocation import Accept, PilotHello, PilotToScheduler, 
 from nodelease.protocol.errors import ForbiddenError, NotFoundError
 from nodelease.protocol.identifiers import OwnerKind
 from nodelease.protocol.message import LeaderAnnouncement, Message
-from nodelease.protocol.node import (
-    AgentHello,
-    AgentToScheduler,
-    NodeReport,
-    Probe,
-    ProbeUnacknowledged,
-    ProgramAnswer,
-)
+from nodelease.protocol.node import AgentHello, NodeReport, Probe, ProgramAnswer
 from nodelease.protocol.pool import PoolReport
 from nodelease.protocol.resources import (
     JobSpec,
@@ -32,6 +25,7 @@ from nodelease.protocol.resources import (
 )
 from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
 from nodelease.scheduler import drains, handoff, isolation, nodes, program_checks
+from nodelease.scheduler.agents.messages import AgentMessage, SetTerms
 from nodelease.scheduler.batch_pool import pool, transfers
 from nodelease.scheduler.entities import Node, Pilot, ProgramCheck, Run, Seal, ServiceHost
 from nodelease.scheduler.ledger import Ledger
@@ -57,7 +51,7 @@ from nodelease.scheduler.ownership.notices import recover_notices
 from nodelease.scheduler.planner import Planner
 from nodelease.scheduler.planning.results import Scope
 from nodelease.scheduler.records import Record
-from nodelease.scheduler.terms_queue import TermsQueue
+from nodelease.scheduler.terms import build_unsent_terms
 from nodelease.scheduler.views import LedgerView
 
 # A client that repeats a forbidden request must not fill the event log.
@@ -75,21 +69,16 @@ class Output:
     records: list[Record]
     nodes: list[Node]
     deleted_keys: list[str]
+    terms: list[SetTerms[str]]  # For agents.
     messages: list[tuple[PeerRole, str, Message]]  # For a pilot: to its current incarnation.
     fenced_pilots: list[PilotProcess]  # Each gets `PilotFenced`.
     changed_topics: list[str]  # Owners, and `EVENTS_TOPIC`.
 
     def take_probes(self) -> "Output | None":
-        """Remove the probes that precede all other messages to their agents. They wait for no commit."""
-        probes, others, names = [], [], set[tuple[PeerRole, str]]()
-        for item in self.messages:
-            if type(item[2]) is Probe and item[:2] not in names:
-                probes.append(item)
-            else:
-                others.append(item)
-                names.add(item[:2])
-        self.messages = others
-        return Output([], [], [], probes, [], []) if probes else None
+        """Remove the probes, which change no state and so wait for no commit."""
+        probes = [terms for terms in self.terms if isinstance(terms.message, Probe)]
+        self.terms = [terms for terms in self.terms if not isinstance(terms.message, Probe)]
+        return Output([], [], [], probes, [], [], []) if probes else None
 
 
 class Scheduler:
@@ -110,7 +99,7 @@ class Scheduler:
         self.ledger = ledger = Ledger(config, term, records, now_s, clock_id, node_index)
         ledger.leaderless_period_s = (min(previous_time_s, now_s), now_s)
         is_restored = nodes.record_restore(ledger)
-        self._planner, self._terms_queue = Planner(ledger), TermsQueue(ledger)
+        self._planner = Planner(ledger)
         self._rejection_times_s: dict[str, deque[float]] = defaultdict(deque)  # Of the events, by user.
         pilots.recover_pilots(ledger)
         check_invariants(ledger)
@@ -143,7 +132,7 @@ class Scheduler:
         self._planner.defer_queue_plans(time_s)
 
     def get_next_step_time(self) -> float:
-        return min(each.get_next_time() for each in (self.ledger.timers, self._planner, self._terms_queue))
+        return min(self.ledger.timers.get_next_time(), self._planner.get_next_time())
 
     def run_step(self, now_s: float) -> Output:
         ledger = self._set_time(now_s)
@@ -154,10 +143,7 @@ class Scheduler:
         self._planner.run_due_plan()
         handoff.set_handoff_timer(ledger)
         outbox = ledger.outbox
-        for node in self._terms_queue.take_nodes():
-            if node.report is not None and node.needs_terms:
-                nodes.record_sent_terms(ledger, node)
-                ledger.send("agent", node.name, nodes.build_node_message(ledger, node))
+        outbox.terms += build_unsent_terms(ledger, outbox.nodes)
         for pilot in outbox.pilots:
             if pilot.endpoint is not None:
                 ledger.send("pilot", pilot.name, pilots.build_allocation_update(ledger, pilot))
@@ -171,6 +157,7 @@ class Scheduler:
             list(outbox.records),
             list(outbox.stored_nodes),
             outbox.deleted_keys,
+            outbox.terms,
             outbox.messages,
             outbox.fenced_pilots,
             list(outbox.topics),
@@ -180,21 +167,26 @@ class Scheduler:
         self.ledger.now_s = max(self.ledger.now_s, now_s)
         return self.ledger
 
-    def handle_agent_message(self, name: str, message: AgentToScheduler, now_s: float) -> None:
-        ledger = self._set_time(now_s)
-        if isinstance(message, AgentHello):
-            nodes.connect_agent(ledger, name, message)
-            ledger.send("agent", name, LeaderAnnouncement(ledger.term))
-        elif isinstance(message, ProbeUnacknowledged):
-            isolation.handle_unacknowledged_probe(ledger, ledger.nodes[name], message.nonce)
-        elif isinstance(message, ProgramAnswer):
-            program_checks.apply_answer(ledger, ledger.nodes[name], message)
-        elif message.term in (None, ledger.term):  # An earlier one may be from an agent that has a successor.
-            nodes.apply_report(ledger, ledger.nodes[name], message)
+    def handle_agent_hello(self, name: str, hello: AgentHello, now_s: float) -> None:
+        """The caller announces the term to the agent."""
+        nodes.connect_agent(self._set_time(now_s), name, hello)
 
-    def handle_heartbeats(self, heartbeats: Iterable[tuple[str, NodeReport]], now_s: float) -> None:
-        """Like `handle_agent_message`, but faster for a node's previous report object with new times."""
-        nodes.apply_heartbeats(self._set_time(now_s), heartbeats)
+    def handle_agent_messages(
+        self, names: Iterable[str], message: AgentMessage, now_s: float, expired_epoch: int = 0
+    ) -> None:
+        """The arguments are those of a `SetReport` of this term."""
+        ledger = self._set_time(now_s)
+        if isinstance(message, NodeReport):
+            nodes.apply_reports(ledger, names, message, expired_epoch)
+        elif isinstance(message, ProgramAnswer):
+            for name in names:
+                program_checks.apply_answer(ledger, ledger.nodes[name], message)
+        else:
+            for name in names:
+                isolation.handle_unacknowledged_probe(ledger, ledger.nodes[name], message.nonce)
+
+    def handle_heartbeats(self, names: Iterable[str], now_s: float) -> None:
+        nodes.apply_heartbeats(self._set_time(now_s), names)
 
     def handle_agent_disconnect(self, name: str, now_s: float) -> None:
         nodes.disconnect_agent(self._set_time(now_s), self.ledger.nodes[name])

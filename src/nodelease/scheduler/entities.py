@@ -4,7 +4,6 @@ import math
 from dataclasses import dataclass, field
 
 from nodelease.protocol.allocation import NodeCost, OfferKind
-from nodelease.protocol.clock import PeerClock
 from nodelease.protocol.identifiers import format_owner
 from nodelease.protocol.node import NodeDescription, NodeReport, NodeSize, ProgramQuery
 from nodelease.protocol.resources import UrgentSpec, Work
@@ -38,16 +37,14 @@ class Node:
     offer: "OpenOffer | None" = None
     # From the agent's connection:
     boot_id: str | None = None
-    report: NodeReport | None = None  # The latest.
+    report: NodeReport | None = None  # The latest, as in a `SetReport`. Other nodes share the object.
     steady_state: OwnershipState | None = None  # The state in which a repeat of `report` changes nothing.
     new_description: NodeDescription | None = None  # Of the latest hello, until it replaces `description`.
     last_report_time_s: float = -math.inf
     question_time_s: float = -math.inf  # When a handoff last began to await its report.
     test_time_s: float = -math.inf  # Of the latest `isolation.probe_reachability`.
     answered_time_s: float = -math.inf  # When the leader sent the latest message that the agent has answered.
-    clock: PeerClock = field(default_factory=PeerClock)
     sent_version: tuple[int, int] | None = None  # The (epoch, version) that the agent was sent.
-    grant_valid_until_s: float = math.inf  # The `valid_until_s` of the latest Grant for a run.
     refresh_time_s: float = math.inf  # When the agent is sent the end of its grant again.
     expected_empty_time_s: float = -math.inf  # The agent's prediction while processes exit.
     leave_time_s: float = math.inf  # When a holder's agent kills every process.
@@ -60,6 +57,10 @@ class Node:
     @property
     def end_time_s(self) -> float:
         return self.state.end_time_s if isinstance(self.state, Granted) else -math.inf
+
+    @property
+    def granted_boot_id(self) -> str:
+        return self.state.boot_id if isinstance(self.state, Granted) else ""
 
     @property
     def loan(self) -> Loan | None:

@@ -9,12 +9,14 @@ import math
 import operator
 from collections import Counter, OrderedDict, deque
 from collections.abc import Iterable, Iterator
+from typing import cast
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.message import Message
-from nodelease.protocol.node import NodeSize, Probe
+from nodelease.protocol.node import NodeSize, Probe, SchedulerToAgent
 from nodelease.protocol.resources import Work
+from nodelease.scheduler.agents.messages import SetTerms
 from nodelease.scheduler.batch_pool.bridge import Bridge
 from nodelease.scheduler.entities import Node, OpenOffer, Pilot, ProgramCheck, Run, ServiceHost
 from nodelease.scheduler.handoff_state import Handoff, IsolationCheck
@@ -244,7 +246,14 @@ class Ledger:
         self.outbox.deleted_keys.append(record.key)
 
     def send(self, role: PeerRole, name: str, message: Message) -> None:
-        self.outbox.messages.append((role, name, message))
+        """Consecutive equal messages for agents form a set."""
+        terms = self.outbox.terms
+        if role != "agent":
+            self.outbox.messages.append((role, name, message))
+        elif terms and terms[-1].message == message:
+            terms[-1].agents.append(name)
+        else:
+            terms.append(SetTerms(cast(SchedulerToAgent, message), [name]))
 
     def send_probe(self, node: Node, check: ProgramCheck | None = None) -> None:
         """The agent answers with a `ProgramAnswer` for `check`, and otherwise with a `NodeReport`."""
@@ -353,6 +362,7 @@ class Ledger:
         outbox = self.outbox
         return bool(
             outbox.messages
+            or outbox.terms
             or outbox.nodes
             or outbox.records
             or outbox.topics

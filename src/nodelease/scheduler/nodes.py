@@ -1,10 +1,9 @@
-"""Agents: what their reports change, and the grant or revocation that each should have."""
+"""Agents: what their reports change."""
 
 import math
 from collections.abc import Iterable
 
-from nodelease.protocol.clock import PeerClock
-from nodelease.protocol.node import AgentHello, Grant, NodeDescription, NodeReport, Probe, RenewNode, Revoke
+from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, Probe, RenewNode
 from nodelease.scheduler import handoff, isolation
 from nodelease.scheduler.batch_pool.decommissions import apply_leave_time
 from nodelease.scheduler.drains import apply_health_report, is_kept_for_drain, remove_nodes
@@ -12,8 +11,7 @@ from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.owners.log_syncs import apply_log_report
-from nodelease.scheduler.owners.pilots import derive_credential, fence_pilot_node
-from nodelease.scheduler.owners.runs import add_run_terms
+from nodelease.scheduler.owners.pilots import fence_pilot_node
 from nodelease.scheduler.owners.supervision import (
     apply_rank_report,
     apply_stop_report,
@@ -41,11 +39,9 @@ from nodelease.scheduler.ownership.transitions import (
 )
 from nodelease.scheduler.planning.results import Scope
 from nodelease.scheduler.records import NodeRecord
+from nodelease.scheduler.terms import record_sent_terms
 
-RENEWAL_FRACTION = 0.75  # A node lease is renewed when less than this fraction of it remains.
 ESTIMATE_TOLERANCE_S = 0.05  # The same estimate moves by the delay of its report.
-REFRESH_FRACTION = 0.05
-MIN_REFRESHED_DURATION_S = 300.0
 NOT_CLEAN = "processes of the former owner remain after SIGKILL"
 
 
@@ -53,7 +49,7 @@ def connect_agent(ledger: Ledger, name: str, hello: AgentHello) -> None:
     if name in ledger.nodes and ledger.nodes[name].boot_id is not None:
         disconnect_agent(ledger, ledger.nodes[name])
     node = ledger.nodes.get(name) or _register_node(ledger, name, hello.description)
-    node.boot_id, node.clock, node.new_description = hello.boot_id, PeerClock(), hello.description
+    node.boot_id, node.new_description = hello.boot_id, hello.description
     # Otherwise the hello may be from a dead predecessor of the owner's agent, until a report follows it.
     if not isinstance(node.state, Granted) or node.state.boot_id == hello.boot_id:
         _apply_description(ledger, node, hello.description)
@@ -147,7 +143,6 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     if report.teardown_ms != (node.report.teardown_ms if node.report else 0):
         ledger.availability.mark_node_dirty(node)
     node.report, heard_time_s = report, node.last_report_time_s
-    node.clock.record_reading(report.clock_s, ledger.now_s)
     _record_liveness(ledger, node, report.nonce)
     apply_leave_time(ledger, node, report)
     was_clean, previous_empty_time_s = node.is_clean, node.expected_empty_time_s
@@ -183,40 +178,39 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     is_steady = (
         report.state in ("owned", "clean")
         and report.epoch == node.state.epoch
+        and report.nonce is not None
         and report.leave_at_s is None
         and not report.health_error
     )
     node.steady_state = node.state if is_steady else None
 
 
-def apply_heartbeats(ledger: Ledger, heartbeats: Iterable[tuple[str, NodeReport]]) -> None:
-    """Do the work of `apply_report` for reports that may be a node's latest one with new times.
+def apply_reports(ledger: Ledger, names: Iterable[str], report: NodeReport, expired_epoch: int) -> None:
+    """The arguments are those of a `SetReport`."""
+    for node in map(ledger.nodes.__getitem__, names):
+        if expired_epoch == node.state.epoch and node.owner is not None:
+            node.sent_version = None
+        apply_report(ledger, node, report)
 
-    If the node has not changed either, only its liveness and its clock do.
-    """
+
+def apply_heartbeats(ledger: Ledger, names: Iterable[str]) -> None:
+    """Apply each node's latest report again. If the node has not changed either, only its liveness does."""
     now_s, nodes, move_to_end = ledger.now_s, ledger.nodes, ledger.reporting_nodes.move_to_end
-    sample = ledger.isolation_check.sample if ledger.isolation_check else {}
-    min_lease_s = RENEWAL_FRACTION * ledger.timeouts.node_lease_s
-    for name, report in heartbeats:
+    asked_nodes = ledger.probed_nodes.union(ledger.isolation_check.sample if ledger.isolation_check else ())
+    for name in names:
         node = nodes[name]
         if (
-            report is node.report
-            and node.state is node.steady_state
+            node.state is node.steady_state
             and node.quarantine is None
             and node.drain is None
             and node.demand_id is None
             and now_s < node.refresh_time_s
-            and node not in sample
-            and node not in ledger.probed_nodes
-            and (report.lease_until_s is None or report.lease_until_s - report.clock_s >= min_lease_s)
+            and node not in asked_nodes
         ):
-            node.clock.record_reading(report.clock_s, now_s)
             node.last_report_time_s = now_s
-            if report.nonce is None:
-                node.answered_time_s = now_s
             move_to_end(name)
-        elif report.term in (None, ledger.term):
-            apply_report(ledger, node, report)
+        elif node.report is not None:
+            apply_report(ledger, node, node.report)
 
 
 def _apply_proof(ledger: Ledger, node: Node, report: NodeReport) -> None:
@@ -252,7 +246,9 @@ def _apply_owned_report(
         end_ownership(ledger, node, report.detail, heard_time_s)
     elif report.epoch == grant.epoch:
         if node.sent_version is None and report.version == grant.version:
-            record_sent_terms(ledger, node)
+            record_sent_terms(ledger, [node])
+            if isinstance(owner, Pilot):
+                ledger.send("agent", node.name, RenewNode(grant.epoch, math.inf))
         elif ledger.now_s >= node.refresh_time_s:
             node.refresh_time_s = math.inf
             resend_terms(ledger, node)
@@ -262,22 +258,6 @@ def _apply_owned_report(
             return
         if report.state != "owned":
             end_ownership(ledger, node, report.end_reason or report.state, heard_time_s)
-        elif report.lease_until_s is not None:
-            lease_s = ledger.timeouts.node_lease_s
-            if report.lease_until_s - report.clock_s < RENEWAL_FRACTION * lease_s:
-                ledger.send("agent", node.name, RenewNode(grant.epoch, report.clock_s + lease_s))
-    elif isinstance(owner, Run) and report.clock_s >= node.grant_valid_until_s:
-        node.sent_version = None  # The agent ignores the Grant that it was sent.
-
-
-def record_sent_terms(ledger: Ledger, node: Node) -> None:
-    """The allowance for clock drift makes a distant end time early by up to 17 s a day, so it is sent again
-    when it is near.
-    """
-    node.sent_version = (node.state.epoch, node.state.version)
-    remaining_s = node.end_time_s - ledger.now_s
-    is_distant = remaining_s > MIN_REFRESHED_DURATION_S
-    node.refresh_time_s = node.end_time_s - REFRESH_FRACTION * remaining_s if is_distant else math.inf
 
 
 def end_ownership(ledger: Ledger, node: Node, reason: str, heard_time_s: float | None = None) -> None:
@@ -319,44 +299,3 @@ def end_restored_grants(ledger: Ledger) -> None:
     for node in list(ledger.nodes.values()):
         if isinstance(node.state, Granted) and node.state.epoch < ledger.generation_base:
             end_ownership(ledger, node, "the store was restored")
-
-
-def build_node_message(ledger: Ledger, node: Node) -> Grant | Revoke:
-    """Return the desired state of the node's agent, with every time on the agent's clock."""
-    state, convert_time = node.state, node.clock.convert_time
-    if isinstance(state, Revoked):
-        holder, recipient = node.description.holder, ledger.owners.get(node.demand_id or "")
-        return Revoke(
-            state.epoch,
-            convert_time(min(state.signal_time_s, state.kill_time_s)),
-            convert_time(state.kill_time_s),
-            state.signal_number,
-            holder.id if holder and isinstance(node.drain, Decommission) else "",
-            ledger.now_s,
-            recipient.record.user if isinstance(recipient, Run) else "",
-        )
-    owner, end_time_s = ledger.owners[state.owner], state.end_time_s
-    if state.loan is not None and state.loan.clock_id not in (None, ledger.clock_id):
-        # Cluster time may have lost a part of an outage. The agent keeps the end that it has, if any.
-        end_time_s = min(end_time_s, ledger.now_s)
-    grant = Grant(
-        state.epoch,
-        state.version,
-        state.boot_id,
-        state.owner,
-        owner.record.user,
-        convert_time(end_time_s),
-        is_loan=state.loan is not None,
-    )
-    if isinstance(owner, Pilot):
-        spec = owner.record.spec
-        grant.lease_until_s = convert_time(ledger.now_s + ledger.timeouts.node_lease_s)
-        grant.queue_id, grant.incarnation = owner.record.queue_id, owner.record.incarnation_number
-        grant.credential = derive_credential(owner, node)
-        grant.notice_s = spec.get_end_notice_s()
-        grant.signal_number = spec.signal_number
-    else:
-        add_run_terms(ledger, owner, node, grant)
-    grant.exact_signal_target = owner.record.spec.signal_target
-    grant.signal_target = "main" if grant.exact_signal_target == "main" else "all"
-    return grant

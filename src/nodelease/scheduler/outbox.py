@@ -5,6 +5,7 @@ from typing import Literal
 
 from nodelease.protocol.message import Message
 from nodelease.protocol.service_host import PilotProcess
+from nodelease.scheduler.agents.messages import SetTerms
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.records import Record
 
@@ -21,6 +22,7 @@ class Outbox:
     pilots: dict[Pilot, None] = field(default_factory=dict)
     service_hosts: dict[str, None] = field(default_factory=dict)
     messages: list[tuple[PeerRole, str, Message]] = field(default_factory=list)
+    terms: list[SetTerms[str]] = field(default_factory=list)  # The messages for agents.
     fenced_pilots: list[PilotProcess] = field(default_factory=list)
     topics: dict[str, None] = field(default_factory=dict)
     revoked_nodes: dict[str, str] = field(default_factory=dict)  # Former owners that no event names yet.

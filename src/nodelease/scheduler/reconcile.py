@@ -134,8 +134,6 @@ def _apply_assignment(ledger: Ledger, plan: Plan, assignment: Assignment) -> Non
     has_moved = previous is not None and previous.start_time_s != assignment.start_time_s
     reclaim_victims(ledger, plan, handoff, assignment, has_moved=has_moved)
     for node in handoff.unprobed_nodes:
-        if node.needs_terms and not node.owner:  # Its Revoke may be queued behind a large job's.
-            ledger.outbox.nodes[node] = None
         if node.owner or not node.needs_terms or handoff.program_check:
             ledger.send_probe(node, handoff.program_check)
     handoff.unprobed_nodes.clear()

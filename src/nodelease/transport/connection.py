@@ -71,6 +71,7 @@ class Handler:
     # Messages in each `READ_BUDGET_INTERVAL_S`. Above it reading pauses, so TCP slows the sender.
     read_budget: float = math.inf
     max_frame_bytes: int = MAX_FRAME_BYTES
+    max_delivery_s: float = math.inf  # After it, the other messages wait for the event loop's next iteration.
 
 
 class PeerConnection(Protocol):
@@ -238,11 +239,13 @@ class Connection(asyncio.Protocol):
             return
         if now_s >= self._budget_end_s:
             self._remaining_budget, self._budget_end_s = handler.read_budget, now_s + READ_BUDGET_INTERVAL_S
+        end_s = read_clock_s() + handler.max_delivery_s if handler.max_delivery_s < math.inf else None
         while self._transport is not None and (self._received or self._decode_frame(handler)):
-            if self._remaining_budget < 1:
+            if self._remaining_budget < 1 or (end_s is not None and read_clock_s() > end_s):
                 self._is_reading_paused = True
                 self._transport.pause_reading()
-                self._loop.call_later(self._budget_end_s - now_s, self._resume_reading)
+                delay_s = self._budget_end_s - now_s if self._remaining_budget < 1 else 0.0
+                self._loop.call_later(delay_s, self._resume_reading)
                 return
             self._remaining_budget -= 1
             if self._received:

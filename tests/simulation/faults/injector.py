@@ -13,7 +13,7 @@ from tests.simulation.faults.store import STORE_MACHINE
 
 # Only "node" and "mixed" have faults that may cost a running attempt.
 Profile = Literal["none", "pilot", "scheduler", "node", "mixed"]
-Role = Literal["scheduler", "pilot", "service", "agent"]
+Role = Literal["scheduler", "pilot", "service", "agent", "gateway"]
 
 DURATIONS_S = (0.1, 1.0, 3.0, 8.0, 30.0)  # Upper bounds of a fault's duration.
 STEP_FAULT_TARGETS = {"pilot": PilotProcess, "scheduler": ReplicaProcess, "mixed": Process}
@@ -40,6 +40,8 @@ class Injector:
         roles: Sequence[Role] = (
             ("scheduler", "pilot", "service", "agent") if profile == "mixed" else (profile,)
         )
+        if site.gateway_count and "scheduler" in roles:
+            roles = (*roles, "gateway")
         faults: list[Callable[[], None]] = [
             partial(self._hit_role, action, role) for action in (self._pause, self._crash) for role in roles
         ]
@@ -99,6 +101,12 @@ class Injector:
             processes = cluster.list_pilots()
         elif role == "scheduler":
             processes = [replica for replica in cluster.list_replicas() if replica.leader is not None]
+        elif role == "gateway":
+            leaders = [replica for replica in cluster.list_replicas() if replica.leader is not None]
+            processes = [
+                gateway for leader in leaders for gateway in leader.gateways.values() if gateway.is_alive
+            ]
+            self._site.checker.counts["gateway_faults"] += bool(processes)
         else:
             names = SERVICE_HOST_NAMES if role == "service" else cluster.nodes
             processes = [cluster.daemons[name] for name in names]

@@ -32,6 +32,8 @@ class Network:
     def __init__(self, loop: EventLoop) -> None:
         self.loop = loop
         self.listeners: dict[Identity, tuple[Process, HandlerSelector]] = {}
+        # By replica. Each returns the gateway for an agent's connection, or None for the replica itself.
+        self.gateway_selectors: dict[Identity, Callable[[], tuple[Process, Handler] | None]] = {}
         self.blocked_routes: Counter[tuple[str, str]] = Counter()  # By (source, destination) machine.
         self.http_fault_counts: Counter[str] = Counter()  # By replica. No call to it completes.
         self.on_fault: Callable[[str, float], None] = lambda machine, end_time_s: None
@@ -84,6 +86,9 @@ class Socket:
             self._network.duplicate_probability
         ):
             loop.call_later(loop.random.uniform(0, 10), lambda: self.transmit(data))
+
+    def flush(self) -> None:
+        pass
 
     def send_probe(self, probe: Probe) -> None:
         if probe.is_keepalive:
@@ -208,6 +213,8 @@ class Dialer:
         if server is None or handler is None or not server.is_alive:
             self._reconnect_later()
             return
+        if self._identity.role == "agent" and self._peer in network.gateway_selectors:
+            server, handler = network.gateway_selectors[self._peer]() or (server, handler)
         client_end = Socket(network, self._process, self._peer, self._handler, is_server=False)
         server_end = Socket(network, server, self._identity, handler, is_server=True)
         client_end.remote, server_end.remote = server_end, client_end

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from unittest.mock import patch
 
 from nodelease.config import Hook, Policy, Pool, SchedulerReplica, SiteConfig, Timeouts
+from nodelease.scheduler.agents import table
 from nodelease.scheduler.service import batch_log, node_set_log
 from tests.simulation.faults.checker import Checker
 from tests.simulation.faults.cluster import Cluster
@@ -26,6 +27,7 @@ PROFILE_WEIGHTS: dict[Profile, int] = {"none": 1, "pilot": 1, "scheduler": 2, "n
 # So that a small ledger has its batches split, merged and deleted.
 BATCH_LIMITS = {"BATCH_BYTES": 1000, "SPARE_BYTES": 4000, "SPARE_BATCH_COUNT": 20}
 NODE_SET_LIMITS = {"MAX_SET_NODE_COUNT": 4, "MAX_STORED_PER_CURRENT_NAME": 2, "MIN_REWRITTEN_NODE_COUNT": 2}
+TABLE_LIMITS = {"MAX_SLICE_AGENT_COUNT": 2, "MAX_REPORT_AGENT_COUNT": 3}
 WALL_CLOCK_ERRORS_S = (-3600.0, -100.0, 0.0, 100.0, 3600.0)
 FEASIBILITY_PROFILES = ("none", "pilot")  # Their schedulers and nodes are healthy.
 POOL = Pool(partition="pool", urgent_partition="urgent", max_nodes=7, transfer_margin_s=3.0)
@@ -90,12 +92,17 @@ def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> See
     )
     site = Site(config, loop, network, Store(network), checker, departure_end_time_s=HEAL_TIME_S)
     site.upgrade_time_s = HEAL_TIME_S / 2 if seed % 7 < 3 else 0.0
+    site.gateway_count = 2 if seed % 11 % 2 else 0
     if seed % 3 == 2:
         site.wall_clock_errors_s = WALL_CLOCK_ERRORS_S
     failed_check, detail = None, ""
     try:
         cluster = Cluster(site, loop.random.randint(4, 7))
-        with patch.multiple(batch_log, **BATCH_LIMITS), patch.multiple(node_set_log, **NODE_SET_LIMITS):
+        with (
+            patch.multiple(batch_log, **BATCH_LIMITS),
+            patch.multiple(node_set_log, **NODE_SET_LIMITS),
+            patch.multiple(table, **TABLE_LIMITS),
+        ):
             # Long worlds leave fewer feasible requests to check, so only some seeds have them.
             _run_phases(cluster, profile, has_workers=seed % 4 == 1, has_long_worlds=seed % 5 < 2)
     except ViolationError as error:

@@ -10,15 +10,18 @@ from nodelease.scheduler.records import LOADED_PREFIX, NodeRecord, encode_record
 from nodelease.scheduler.service.batch_log import BATCH_PREFIX, BatchLog, Changes
 from nodelease.scheduler.service.cluster_time import TRACKING_INTERVAL_S, ClusterClock
 from nodelease.scheduler.service.driver import LeaderDriver, ResignationError
+from nodelease.scheduler.service.gateways.pool import RESTART_INTERVAL_S
 from nodelease.scheduler.service.liveness.monitor import ReplicaHeartbeat, ReplicaMonitor
 from nodelease.scheduler.service.peers import Peers
 from nodelease.scheduler.service.replica import COLD_TIMEOUT_FACTOR, UNVERIFIED_TIMEOUT_FACTOR
 from nodelease.scheduler.service.standby import Standby
 from nodelease.store.election import CALL_TIMEOUT_S, FailureDetector, Leadership
 from nodelease.store.writer import FencedWriter
+from nodelease.transport.connection import Handler
 from nodelease.transport.tls import Identity
 from tests.simulation.faults.event_loop import Future, Machine, Process
 from tests.simulation.faults.evidence import ViolationError
+from tests.simulation.faults.gateway import GatewayProcess
 from tests.simulation.faults.leadership import SimulatedLeadership
 from tests.simulation.faults.site import Site
 from tests.simulation.faults.store import Guard, Writer
@@ -46,11 +49,29 @@ class ReplicaProcess(Process):
         )
         self.peers = Peers(self.clock)
         site.network.listeners[Identity("scheduler", self.name)] = (self, self.peers.select_handler)
+        self.gateways: dict[str, GatewayProcess] = {}
+        for number in range(1, site.gateway_count + 1):
+            self._start_gateway(f"{self.name}-gateway{number}")
+        site.network.gateway_selectors[Identity("scheduler", self.name)] = self._select_gateway
         self.monitor = ReplicaMonitor(REPLICA_TIMEOUT_S)
         self.leadership = SimulatedLeadership(site, self, self.peers, self.clock)
         self._term = 0
         self.start_task(self._run())
         self._send_heartbeats()
+
+    def _start_gateway(self, name: str) -> None:
+        def handle_loss(has_agents: bool) -> None:
+            self.site.checker.counts["lost_gateways"] += 1
+            if has_agents and self.leader is not None:
+                self.leader.resign(f"{name} has failed")
+            self.call_later(RESTART_INTERVAL_S, partial(self._start_gateway, name))
+
+        timeout_s = self.site.config.timeouts.authority_timeout_s
+        self.gateways[name] = GatewayProcess(self, name, self.peers, timeout_s, handle_loss)
+
+    def _select_gateway(self) -> tuple[Process, Handler] | None:
+        gateways = [(gateway, gateway.handler) for gateway in self.gateways.values() if gateway.is_alive]
+        return self.loop.random.choice([*gateways, *gateways, None]) if gateways else None
 
     def _send_heartbeats(self) -> None:
         """A paused process sends none. One that claims to compute delays its replacement."""

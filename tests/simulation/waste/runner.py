@@ -12,7 +12,7 @@ from nodelease.protocol.message import Command, Message
 from nodelease.protocol.node import SchedulerToAgent
 from nodelease.protocol.resources import Principal, UrgentEstimate, UrgentSpec
 from nodelease.protocol.service_host import ServiceHello, ServiceReport
-from nodelease.scheduler.core import Scheduler
+from nodelease.simulation.direct_scheduler import DirectScheduler
 from nodelease.simulation.replay.agents import BOOT_ID
 from nodelease.simulation.replay.events import DISABLED_TIMEOUT_S, EventLoop
 from nodelease.simulation.replay.pilots import USER
@@ -55,7 +55,7 @@ class _Simulation:
     def __init__(self, scenario: Scenario) -> None:
         self._scenario = scenario
         config = SiteConfig(store=[], scheduler=[], tls_directory="", output_directory="", timeouts=_TIMEOUTS)
-        self._scheduler = Scheduler(config, 1, [], 0.0)
+        self._scheduler = DirectScheduler(config, 1, [], 0.0)
         self._loop = loop = EventLoop(self._scheduler)
         self._observations = Observations()
         self._nodes = {

@@ -1,8 +1,8 @@
 """An urgent request or a batch job after its grant: its start, its Grants and its extension."""
 
-import functools
 import hashlib
 from collections import deque
+from collections.abc import Iterable
 
 import msgspec
 
@@ -11,7 +11,8 @@ from nodelease.protocol.host_lists import format_host_list, format_ordered_host_
 from nodelease.protocol.launch import list_peer_indices
 from nodelease.protocol.node import Grant, RankCommand
 from nodelease.protocol.packed_lists import pack_host_list
-from nodelease.protocol.resources import OPEN_RANK_STATES
+from nodelease.protocol.resources import OPEN_RANK_STATES, RankState
+from nodelease.scheduler.agents.messages import SetTerms
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.limits import check_extension
@@ -82,29 +83,27 @@ def _track_ranks(ledger: Ledger, run: Run) -> None:
         else:
             run.stopping_ranks[name], ledger.stopping_runs[name] = index, run
     run.starting_rank_count = record.rank_states.count("starting") if run.ranks else 0
-    run.node_list = format_ordered_host_list(record.nodes)
-    if all(node.description.version for node in run.nodes.values()):
-        run.node_list = pack_host_list(run.node_list)
+    run.node_list = pack_host_list(format_ordered_host_list(record.nodes))
     supervise_run(ledger, run)
 
 
 def get_output_path(ledger: Ledger, run: Run, index: int, restart: int | None = None) -> str:
     """Each restart has new files, because a lost node may still write. The default is the latest one."""
-    restart = run.record.restart_count if restart is None else restart
+    prefix, suffix = _split_output_path(ledger, run, run.record.restart_count if restart is None else restart)
+    return f"{prefix}{index}{suffix}"
+
+
+def _split_output_path(ledger: Ledger, run: Run, restart: int) -> tuple[str, str]:
     generation_base = run.record.start_generation_bases.get(restart, run.record.generation_base)
     directory_name = f"{run.owner.replace(':', '-')}-{generation_base + run.record.sequence}"
-    file_name = f"{index}.restart{restart}.log" if restart else f"{index}.log"
-    return f"{ledger.config.output_directory}/runs/{directory_name}/{file_name}"
+    suffix = f".restart{restart}.log" if restart else ".log"
+    return f"{ledger.config.output_directory}/runs/{directory_name}/", suffix
 
 
 def derive_run_secret(run: Run) -> bytes:
     """Return the key with which the nodes and the user of `run` start steps. Each restart has a new one."""
-    return _derive_secret(run.record.secret, run.record.restart_count) if run.record.secret else b""
-
-
-@functools.lru_cache(maxsize=64)  # Each node of a run needs the same one.
-def _derive_secret(secret: bytes, restart_count: int) -> bytes:
-    return hashlib.blake2b(b"%d" % restart_count, key=secret, digest_size=32).digest()
+    secret, restart_count = run.record.secret, run.record.restart_count
+    return secret and hashlib.blake2b(b"%d" % restart_count, key=secret, digest_size=32).digest()
 
 
 def format_launch_address(node: Node) -> str:
@@ -117,35 +116,40 @@ def format_launch_address(node: Node) -> str:
     )
 
 
-def get_unsent_node_list(run: Run, node: Node) -> str:
-    """An agent reads the list only when it starts the command, so the Grant of a running rank has none."""
+def get_rank_state(run: Run, node: Node) -> RankState | None:
+    """Return None if the command has ended on `node`."""
     index = run.ranks.get(node.name)
-    return "" if index is None or run.record.rank_states[index] == "running" else run.node_list
+    return None if index is None else run.record.rank_states[index]
 
 
-def add_run_terms(ledger: Ledger, run: Run, node: Node, grant: Grant) -> None:
-    """Complete the `grant` of a node that `run` owns."""
-    record, spec, convert_time = run.record, run.record.spec, node.clock.convert_time
-    if (index := run.ranks.get(node.name)) is None:
+def add_run_terms(ledger: Ledger, run: Run, nodes: list[Node], terms: SetTerms[str], grant: Grant) -> None:
+    """Complete `terms` and its message `grant`. `run` owns `nodes`, whose ranks have one state."""
+    record, spec, timeout_s = run.record, run.record.spec, ledger.timeouts.node_timeout_s
+    terms.grants = [
+        (node.granted_boot_id, b"", run.ranks.get(node.name, 0), node.last_report_time_s + timeout_s)
+        for node in nodes
+    ]
+    if (rank_state := get_rank_state(run, nodes[0])) is None:
         return
+    peer_ranks: Iterable[int] = range(node_count := len(record.nodes))
+    if len(nodes) < node_count:
+        peer_ranks = {peer for node in nodes for peer in list_peer_indices(run.ranks[node.name], node_count)}
+    peers = ((rank, run.nodes.get(record.nodes[rank])) for rank in peer_ranks)
+    terms.launch_addresses = {rank: format_launch_address(peer) if peer else "" for rank, peer in peers}
+    output_prefix, terms.output_suffix = _split_output_path(ledger, run, record.restart_count)
     grant.notice_s, grant.signal_number = spec.notice_s, spec.signal_number
-    peers = ((i, run.nodes.get(record.nodes[i])) for i in list_peer_indices(index, len(record.nodes)))
-    node.grant_valid_until_s = convert_time(node.last_report_time_s + ledger.timeouts.node_timeout_s)
     grant.rank_command = RankCommand(
         spec.command,
-        convert_time(get_last_start_time(ledger, run)),
-        get_output_path(ledger, run, index),
-        index,
-        len(record.nodes),
-        get_unsent_node_list(run, node),
-        convert_time(record.start_time_s or 0.0),
-        spec.walltime_s,
-        spec.ranks_per_node,
-        spec.is_once,
-        derive_run_secret(run),
-        {peer_index: format_launch_address(peer) if peer else "" for peer_index, peer in peers},
-        record.restart_count,
-        node.grant_valid_until_s,
+        get_last_start_time(ledger, run),
+        output_prefix,
+        node_count=node_count,
+        node_list="" if rank_state == "running" else run.node_list,  # An agent reads it only at the start.
+        granted_at_s=record.start_time_s,
+        walltime_s=spec.walltime_s,
+        ranks_per_node=spec.ranks_per_node,
+        is_once=spec.is_once,
+        secret=derive_run_secret(run),
+        restart_count=record.restart_count,
     )
 
 

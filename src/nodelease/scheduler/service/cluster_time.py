@@ -50,12 +50,12 @@ class ClusterClock:
     ) -> None:
         """The defaults are this machine's. The fault simulator passes those of a virtual one."""
         self._kernel_boot_id = kernel_boot_id or Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-        self._read_clock_s, self._read_unix_time_s = read_clock_s, read_unix_time_s
+        self.read_clock_s, self._read_unix_time_s = read_clock_s, read_unix_time_s
         self._tracked_payload, self._tracked_at_s = b"", 0.0
         self._estimate = PeerClock()
         self._max_lag_s = math.inf  # Of `_estimate`.
         self._was_live = False
-        self._offset_s = 0.0
+        self.offset_s = 0.0  # Cluster time minus `read_clock_s`, during a term.
         # The latest term that began after an outage of unverified duration.
         self.clock_id = 0
         self.previous_time_s = math.inf  # Of the last commit before this replica's term, if there was one.
@@ -72,7 +72,7 @@ class ClusterClock:
     @property
     def needs_witness(self) -> bool:
         """Whether no two clocks agree on the downtime, and a peer that knows better may still connect."""
-        now_s = self._read_clock_s()
+        now_s = self.read_clock_s()
         if self._max_lag_s < math.inf or now_s >= self._first_agent_hello_at_s + MAX_BACKOFF_S:
             return False
         return not self.is_verified  # The first witness may be far behind, if its announcement was delayed.
@@ -84,7 +84,7 @@ class ClusterClock:
             return True
         if not self._tracked_payload:
             return False
-        now_s = self._read_clock_s()
+        now_s = self.read_clock_s()
         second_estimate_s = self._select_second_estimate(_decode_heartbeat(self._tracked_payload), now_s)
         return self._is_confirmed_by_witness(second_estimate_s, now_s)
 
@@ -113,7 +113,7 @@ class ClusterClock:
 
     def record_hello(self, hello: Hello, connected_at_s: float) -> None:
         """The peer has composed `hello` after `connected_at_s`."""
-        now_s, witness = self._read_clock_s(), hello.witness
+        now_s, witness = self.read_clock_s(), hello.witness
         if isinstance(hello, AgentHello):
             self._first_agent_hello_at_s = min(self._first_agent_hello_at_s, now_s)
         if witness is not None:
@@ -130,12 +130,12 @@ class ClusterClock:
 
     def read_time_s(self) -> float:
         """Return the cluster time. It is valid from `start_term` on."""
-        return self._read_clock_s() + self._offset_s
+        return self.read_clock_s() + self.offset_s
 
     def encode_heartbeat(self) -> bytes:
-        now_s = self._read_clock_s()
-        self._estimate.record_reading(now_s + self._offset_s, now_s)
-        times = (now_s + self._offset_s, self._read_unix_time_s(), self._kernel_boot_id, now_s)
+        now_s = self.read_clock_s()
+        self._estimate.record_reading(now_s + self.offset_s, now_s)
+        times = (now_s + self.offset_s, self._read_unix_time_s(), self._kernel_boot_id, now_s)
         return msgspec.msgpack.encode(
             Heartbeat(*times, self.clock_id, self._term, self._min_witness_term, self._advances)
         )
@@ -144,7 +144,7 @@ class ClusterClock:
         """Follow the leader's heartbeats, so that a store outage before a failover loses no time."""
         while True:
             with contextlib.suppress(UnavailableError):
-                sent_at_s = self._read_clock_s()
+                sent_at_s = self.read_clock_s()
                 entry = await client.get_entry(LEADER_KEY)
                 if entry and (guard := decode_guard(entry.value)).payload:
                     self.track_heartbeat(guard.payload, sent_at_s if guard.sequence else None)
@@ -155,7 +155,7 @@ class ClusterClock:
 
         `sent_at_s` is the start of that read, if it showed that no later term has claimed the guard.
         """
-        now_s, clock_id = self._read_clock_s(), self.clock_id
+        now_s, clock_id = self.read_clock_s(), self.clock_id
         is_live = payload != self._tracked_payload and now_s - self._tracked_at_s < 3 * TRACKING_INTERVAL_S
         is_live &= bool(self._tracked_payload)
         self._record_heartbeat(payload, now_s, is_live=is_live)
@@ -166,7 +166,7 @@ class ClusterClock:
         self._tracked_payload, self._tracked_at_s, self._was_live = payload, now_s, is_live
 
     def start_term(self, leadership: Leadership) -> None:
-        now_s = self._read_clock_s()
+        now_s = self.read_clock_s()
         if not leadership.previous_payload:
             self._estimate.record_reading(self._read_unix_time_s(), now_s)
         else:
@@ -176,7 +176,7 @@ class ClusterClock:
             self._term, self.previous_time_s = leadership.writer.term, heartbeat.cluster_time_s
             self._apply_downtime(self._select_second_estimate(heartbeat, now_s), now_s)
             self._followed_term = self._term
-        self._offset_s = self._estimate.convert_time(now_s) - now_s
+        self.offset_s = self._estimate.convert_time(now_s) - now_s
         self._max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S
 
     def _apply_downtime(self, second_estimate_s: float, now_s: float) -> None:

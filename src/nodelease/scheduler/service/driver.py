@@ -55,9 +55,13 @@ class LeaderDriver(ABC):
     @property
     def has_authority(self) -> bool:
         """False once another replica may have been leading for so long that a lease renewal is unsafe."""
-        timeout_s = self._config.timeouts.authority_timeout_s
-        self._has_ended |= self._read_clock_s() - self._confirmed_at_s > timeout_s
+        self._has_ended |= self._read_clock_s() > self.authority_end_s
         return not self._has_ended
+
+    @property
+    def authority_end_s(self) -> float:
+        """When `has_authority` ends unless a commit follows, on this machine's clock."""
+        return self._confirmed_at_s + self._config.timeouts.authority_timeout_s
 
     def resign(self, cause: str, successor: str = "") -> None:
         """End the term now, so that another replica takes over."""

@@ -1,23 +1,21 @@
 """A replica's connections to agents, service hosts and pilots. They stay open while it follows."""
 
 import itertools
-import math
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Collection, Iterator
-
-import msgspec
+from typing import cast
 
 from nodelease.protocol.allocation import Allocation, PilotFenced, PilotHello, PilotToScheduler
 from nodelease.protocol.message import LeaderAnnouncement, Message
 from nodelease.protocol.node import (
     AgentHello,
-    AgentToScheduler,
-    Grant,
     NodeReport,
     Probe,
     ProbeUnacknowledged,
 )
 from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
+from nodelease.scheduler.agents.messages import AgentMessage, Authority, GrantFields, SetTerms
+from nodelease.scheduler.agents.table import ANNOUNCEMENT_INTERVAL_S, NO_AUTHORITY
 from nodelease.scheduler.core import Output
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.service.cluster_time import ClusterClock
@@ -28,11 +26,11 @@ from nodelease.scheduler.service.read_limits import (
     create_agent_handler,
 )
 from nodelease.scheduler.service.standby import Standby
+from nodelease.scheduler.service.table_links import AgentConnection, LocalTable, TableLink
 from nodelease.transport.connection import Handler, PeerConnection
 from nodelease.transport.leader_link import Hello
 from nodelease.transport.tls import Identity
 
-COMMAND_BATCH_BYTES = 32 * 2**20  # Sent in one step. The other grants follow in the next steps.
 # A new leader greets the agents of a handoff at once. Its other peers take a third of its time, and less
 # while urgent requests wait or keep arriving.
 GREETINGS_PER_SECOND = 12_000
@@ -41,9 +39,8 @@ BACKLOG_DURATION_S = 0.5  # At first it serves only the requests that the failov
 MIN_GREETING_BATCH_SIZE = 100
 MAX_GREETING_BATCH_SIZE = 400
 ALLOCATED_NODES_PER_GREETING = 2  # A pilot gets its allocation and states its costs, at this relative cost.
-# In this time a peer's estimate of cluster time drifts by at most 0.12 s.
-ANNOUNCEMENT_INTERVAL_S = 600.0
 REPEATED_ANNOUNCEMENT_BATCH_SIZE = 10
+AUTHORITY_INTERVAL_FRACTION = 0.08  # Of `leader_timeout_s`. A table is told of no smaller extension.
 
 PeerKey = tuple[str, str]  # (role, name)
 
@@ -53,9 +50,12 @@ class Peers:
         self._clock = clock
         self.unacknowledged_connections: set[PeerConnection] = set()  # Of `PeerSurvey`'s probes.
         self.on_isolation_check: Callable[[], None] = lambda: None  # Called after each step during one.
-        self._announced_times_s: OrderedDict[PeerConnection, float] = OrderedDict()  # The oldest first.
-        # The agents whose latest announcement had no `peer_clock_s`, because they had not yet reported.
-        self._unanchored_agents: OrderedDict[PeerConnection, None] = OrderedDict()
+        # Of pilots and service hosts, the oldest first.
+        self._announced_times_s: OrderedDict[PeerConnection, float] = OrderedDict()
+        self._local_table = LocalTable(self, clock.read_clock_s)
+        self._links = [self._local_table.link]
+        self._authority = NO_AUTHORITY
+        self._unannounced_names: list[str] = []  # Of the agents that were just greeted.
         self._leader: LeaderDriver | None = None
         self._hellos: dict[PeerConnection, Hello] = {}
         self._agent_hellos: dict[str, AgentHello] = {}  # By name.
@@ -65,10 +65,10 @@ class Peers:
         self._greeting_order: Iterator[PeerConnection | None] = iter(())
         self._greeting_credit, self._credit_time_s = 0.0, 0.0  # How many agents the leader may greet.
         self._connections: dict[PeerKey | PilotProcess, PeerConnection] = {}
-        self._unsent_grants: list[tuple[PeerConnection, Grant, int]] = []  # With the size of the command.
+        self._agents: dict[str, AgentConnection] = {}  # By name. They are also in `_connections`.
         callbacks = (lambda _: None, self.handle_message, self.handle_close)
         self._handlers = {
-            "agent": create_agent_handler(*callbacks),
+            "agent": create_agent_handler(self._local_table.handle_message, self._local_table.handle_close),
             "service": Handler(
                 ServiceToScheduler | PilotToScheduler,
                 *callbacks,
@@ -86,7 +86,7 @@ class Peers:
         return self._agent_hellos.keys()
 
     def get_agent(self, name: str) -> PeerConnection | None:
-        return self._connections.get(("agent", name))
+        return self._agents.get(name)
 
     def list_service_hosts(self) -> list[PeerConnection]:
         return [
@@ -96,15 +96,23 @@ class Peers:
     def select_handler(self, peer: Identity) -> Handler | None:
         return self._handlers.get(peer.role)
 
+    def add_link(self, link: TableLink) -> None:
+        self._links.append(link)
+        link.send(self._authority)
+
+    def remove_link(self, link: TableLink) -> None:
+        self._links.remove(link)
+        link.remove_agents()
+
     def create_standby(self) -> Standby:
         """Return an empty standby, which follows the agents' connections until `set_leader`."""
         self._standby = Standby(self._agent_hellos)
         return self._standby
 
     def set_leader(self, leader: LeaderDriver | None) -> None:
-        self._leader, self._standby, self._unsent_grants = leader, None, []
+        self._leader, self._standby = leader, None
         self._announced_times_s.clear()
-        self._unanchored_agents.clear()
+        self._send_authority()
         self._ungreeted, self._greeting_order = {}, iter(())
         if leader is None:
             return
@@ -116,8 +124,9 @@ class Peers:
                 self._greet_peer(connection)
         for run in leader.scheduler.ledger.open_runs.values():
             for name in list(run.nodes) if run.starting_rank_count else ():
-                self._greet_peer(self._connections.get(("agent", name)))
+                self._greet_peer(self._agents.get(name))
         self._greet_next_peers(leader)
+        self._announce_to_agents()
         if self._ungreeted and _are_most_nodes_usable(leader.scheduler.ledger):
             self._credit_time_s += BACKLOG_DURATION_S
             leader.scheduler.defer_queue_plans(self._credit_time_s)
@@ -127,10 +136,10 @@ class Peers:
         runs = list(ledger.open_runs.values())
         names = [name for run in runs if run.record.urgent for name in run.nodes]  # They end soon.
         names += [node.name for node in ledger.iterate_unowned_nodes()]
-        yield from (self._connections.get(("agent", name)) for name in names)
+        yield from (self._agents.get(name) for name in names)
         yield from list(self._other_hellos)
-        yield from (self._connections.get(("agent", name)) for run in runs for name in list(run.nodes))
-        yield from (self._connections.get(("agent", name)) for name in sorted(ledger.unreported_names))
+        yield from (self._agents.get(name) for run in runs for name in list(run.nodes))
+        yield from (self._agents.get(name) for name in sorted(ledger.unreported_names))
         yield from list(self._ungreeted)
 
     def _greet_next_peers(self, leader: LeaderDriver) -> None:
@@ -140,7 +149,7 @@ class Peers:
         ledger, now_s = leader.scheduler.ledger, self._clock.read_time_s()
         leader.scheduler.record_greeting(now_s)
         for name in [name for handoff in ledger.handoffs.values() for name in handoff.awaited]:
-            self._greet_peer(self._connections.get(("agent", name)))
+            self._greet_peer(self._agents.get(name))
         has_requests = ledger.has_urgent_demands or now_s < ledger.request_stream.end_time_s
         is_busy = has_requests and _are_most_nodes_usable(ledger)
         rate = GREETINGS_PER_SECOND * (BUSY_GREETING_FRACTION if is_busy else 1.0)
@@ -166,8 +175,6 @@ class Peers:
             return None
         if (hello := self._ungreeted.pop(connection, None)) is not None:
             self._dispatch_message(connection, hello, hello)
-            if isinstance(hello, AgentHello) and self._leader.has_authority:  # It need not wait for a commit.
-                self._send_announcement(connection, self._leader.scheduler.ledger.term)
         return hello
 
     def deliver(self, output: Output) -> None:
@@ -176,71 +183,77 @@ class Peers:
         ledger = self._leader.scheduler.ledger
         if ledger.isolation_check is not None:
             self.on_isolation_check()
-        command_sizes: dict[int, int] = {}  # By `id`, because the ranks of a run share one object.
+        for terms in output.terms:
+            if self._ungreeted and isinstance(terms.message, Probe) and terms.message.program_query:
+                for name in terms.agents:  # An agent answers only its leader.
+                    self._greet_peer(self._agents.get(name))
+                self._announce_to_agents()
+            self._send_terms(terms)
+        self._send_authority()
+        for link in self._links:
+            link.flush()
+        if self._local_table.table.has_unsent_terms:
+            self._leader.request_step()
         for role, name, message in output.messages:
             key: PeerKey | PilotProcess = (role, name)
             if role == "pilot":
                 key = PilotProcess(name, ledger.pilots[name].record.incarnation_number)
             connection = self._connections.get(key)
             if connection and isinstance(message, LeaderAnnouncement):
-                if role != "agent" or connection not in self._announced_times_s:
-                    self._send_announcement(connection, ledger.term)
-            elif connection and isinstance(message, Grant) and message.rank_command is not None:
-                if id(command := message.rank_command.command) not in command_sizes:
-                    command_sizes[id(command)] = len(msgspec.msgpack.encode(command))
-                self._unsent_grants.append((connection, message, command_sizes[id(command)]))
-            elif connection and isinstance(message, Probe) and message.ack_timeout_s:
-                connection.send_probe(message)
+                self._send_announcement(connection, ledger.term)
             elif connection:
-                if isinstance(message, Probe) and message.program_query:  # It answers only its leader.
-                    self._greet_peer(connection)
                 connection.send(message, "allocation" if isinstance(message, Allocation) else None)
-        self._send_grants()
-        if self._unsent_grants:
-            self._leader.request_step()
         for process in output.fenced_pilots:
             if connection := self._connections.get(process):
                 connection.send(PilotFenced(), "fenced")
         self._greet_next_peers(self._leader)
+        self._announce_to_agents()
         self._repeat_announcements(ledger)
 
+    def _send_terms(self, terms: SetTerms[str]) -> None:
+        parts: dict[TableLink, tuple[list[int], list[GrantFields]]] = defaultdict(lambda: ([], []))
+        for agent, fields in itertools.zip_longest(map(self._agents.get, terms.agents), terms.grants):
+            if agent is not None:
+                serial_numbers, grants = parts[agent.link]
+                serial_numbers.append(agent.serial_number)
+                if fields is not None:
+                    grants.append(fields)
+        for link, part in parts.items():
+            link.send(terms.select_agents(*part))
+
+    def _send_authority(self) -> None:
+        """The terms of every commit so far must be on the links."""
+        authority, interval_s = NO_AUTHORITY, 0.0
+        if (leader := self._leader) is not None:
+            ledger, offset_s = leader.scheduler.ledger, self._clock.offset_s
+            authority = Authority(
+                ledger.term, offset_s, leader.authority_end_s + offset_s, ledger.timeouts.node_lease_s
+            )
+            interval_s = AUTHORITY_INTERVAL_FRACTION * ledger.timeouts.leader_timeout_s
+        if (
+            authority.term != self._authority.term
+            or authority.end_time_s > self._authority.end_time_s + interval_s
+        ):
+            self._authority = authority
+            for link in self._links:
+                link.send(authority)
+
+    def _announce_to_agents(self) -> None:
+        """An announcement changes no state, so it waits for no commit."""
+        if self._unannounced_names:
+            names, self._unannounced_names = self._unannounced_names, []
+            self._send_terms(SetTerms(LeaderAnnouncement(self._authority.term), names))
+
     def _repeat_announcements(self, ledger: Ledger) -> None:
-        for connection in list(itertools.islice(self._unanchored_agents, REPEATED_ANNOUNCEMENT_BATCH_SIZE)):
-            self._unanchored_agents.move_to_end(connection)
-            if self._convert_to_agent_time(connection, ledger.now_s) is not None:
-                self._send_announcement(connection, ledger.term)
         oldest = list(itertools.islice(self._announced_times_s.items(), REPEATED_ANNOUNCEMENT_BATCH_SIZE))
         for connection, announced_time_s in oldest:
             if ledger.now_s >= announced_time_s + ANNOUNCEMENT_INTERVAL_S:
                 self._send_announcement(connection, ledger.term)
 
-    def _send_grants(self) -> None:
-        """Send the newest grants, so that a large launch delays no later one. A late grant is harmless."""
-        first_index, batch_bytes = len(self._unsent_grants), 0
-        while first_index and batch_bytes < COMMAND_BATCH_BYTES:
-            first_index -= 1
-            batch_bytes += self._unsent_grants[first_index][2]
-        for connection, grant, _ in self._unsent_grants[first_index:]:
-            connection.send(grant)
-        del self._unsent_grants[first_index:]
-
     def _send_announcement(self, connection: PeerConnection, term: int) -> None:
         self._announced_times_s[connection] = now_s = self._clock.read_time_s()
         self._announced_times_s.move_to_end(connection)
-        agent_clock_s = self._convert_to_agent_time(connection, now_s)
-        if agent_clock_s is None and connection.peer.role == "agent":
-            self._unanchored_agents[connection] = None
-        else:
-            self._unanchored_agents.pop(connection, None)
-        connection.send(LeaderAnnouncement(term, now_s, agent_clock_s))
-
-    def _convert_to_agent_time(self, connection: PeerConnection, time_s: float) -> float | None:
-        """Return None unless the peer is an agent that has reported to this leader."""
-        if self._leader is None or connection.peer.role != "agent":
-            return None
-        node = self._leader.scheduler.ledger.nodes.get(connection.peer.name)
-        clock_s = node.clock.convert_time(time_s) if node else -math.inf
-        return clock_s if clock_s > -math.inf else None
+        connection.send(LeaderAnnouncement(term, now_s))
 
     def handle_message(self, connection: PeerConnection, message: Message) -> None:
         hello = self._hellos.get(connection)
@@ -256,38 +269,48 @@ class Peers:
             self._connections[_get_key(connection, message)] = connection
             if isinstance(message, AgentHello):
                 self._agent_hellos[connection.peer.name] = message
+                self._agents[connection.peer.name] = cast(AgentConnection, connection)
                 self._update_standby(connection.peer.name)
             else:
                 self._other_hellos[connection] = message
             self._dispatch_message(connection, message, message)
+            self._announce_to_agents()
         elif hello is None or isinstance(message, Hello):
             connection.close()
-        elif isinstance(message, ProbeUnacknowledged) and message.nonce < 0:
+        elif isinstance(message, ProbeUnacknowledged):  # Of a service host, which only `PeerSurvey` probes.
             self.unacknowledged_connections.add(connection)
         elif connection not in self._ungreeted:  # Otherwise the peer reports again after the announcement.
             self._dispatch_message(connection, hello, message)
 
-    def handle_heartbeats(self, heartbeats: list[tuple[PeerConnection, NodeReport]]) -> None:
-        """Do the work of `handle_message` for the reports of open connections that have sent a hello."""
+    def handle_agent_messages(self, names: list[str], message: AgentMessage, expired_epoch: int) -> None:
+        if isinstance(message, ProbeUnacknowledged) and message.nonce < 0:
+            self.unacknowledged_connections.update(self._agents[name] for name in names)
+        elif leader := self._get_leader_of(
+            message.term if isinstance(message, NodeReport) else self._authority.term
+        ):
+            if not isinstance(message, NodeReport):  # A table forwards no report before the announcement.
+                names = [name for name in names if self._agents[name] not in self._ungreeted]
+            leader.scheduler.handle_agent_messages(names, message, self._clock.read_time_s(), expired_epoch)
+            _request_pending_step(leader)
+
+    def handle_heartbeats(self, names: list[str], term: int) -> None:
+        if leader := self._get_leader_of(term):
+            leader.scheduler.handle_heartbeats(names, self._clock.read_time_s())
+            _request_pending_step(leader)
+
+    def _get_leader_of(self, term: int | None) -> LeaderDriver | None:
         leader = self._leader
-        if leader is None or not heartbeats or not leader.has_authority:
-            return
-        scheduler, now_s = leader.scheduler, leader.clock.read_time_s()
-        ungreeted = self._ungreeted
-        scheduler.handle_heartbeats(
-            [(agent.peer.name, report) for agent, report in heartbeats if agent not in ungreeted], now_s
+        return (
+            leader if leader is not None and term == self._authority.term and leader.has_authority else None
         )
-        if scheduler.ledger.has_pending_work:
-            leader.request_step()
 
     def handle_close(self, connection: PeerConnection) -> None:
         if (hello := self._hellos.pop(connection, None)) is not None:
             self._announced_times_s.pop(connection, None)
-            self._unanchored_agents.pop(connection, None)
             del self._connections[_get_key(connection, hello)]
             is_known = self._ungreeted.pop(connection, None) is None
             if isinstance(hello, AgentHello):
-                del self._agent_hellos[connection.peer.name]
+                del self._agent_hellos[connection.peer.name], self._agents[connection.peer.name]
                 self._update_standby(connection.peer.name)
                 # A node can be usable before its greeting.
                 is_known |= bool(self._leader and connection.peer.name in self._leader.scheduler.ledger.nodes)
@@ -307,10 +330,9 @@ class Peers:
             return
         scheduler, name, now_s = leader.scheduler, connection.peer.name, leader.clock.read_time_s()
         if isinstance(hello, AgentHello):
-            if isinstance(message, AgentToScheduler):
-                scheduler.handle_agent_message(name, message, now_s)
-                if not scheduler.ledger.has_pending_work:  # A heartbeat.
-                    return
+            if message is not None:
+                scheduler.handle_agent_hello(name, hello, now_s)
+                self._unannounced_names.append(name)
             else:
                 scheduler.handle_agent_disconnect(name, now_s)
         elif isinstance(hello, PilotHello):
@@ -323,6 +345,11 @@ class Peers:
             scheduler.handle_service_message(name, message, now_s)
         elif message is None:
             scheduler.handle_service_disconnect(name, now_s)
+        leader.request_step()
+
+
+def _request_pending_step(leader: LeaderDriver) -> None:
+    if leader.scheduler.ledger.has_pending_work:
         leader.request_step()
 
 

@@ -15,13 +15,12 @@ MAX_SERVICE_FRAME_BYTES = 64 * 2**20
 
 
 def create_agent_handler(
-    on_open: Callable[[Connection], None],
     on_message: Callable[[Connection, Any], None],
     on_close: Callable[[Connection], None],
 ) -> Handler:
     return Handler(
         AgentToScheduler,
-        on_open,
+        lambda _: None,
         on_message,
         on_close,
         AGENT_READ_BUDGET,

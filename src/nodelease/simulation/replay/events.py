@@ -5,15 +5,15 @@ import itertools
 from collections.abc import Callable
 
 from nodelease.protocol.message import Message
-from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.views import LedgerView
+from nodelease.simulation.direct_scheduler import DirectScheduler
 
 # The value of each liveness timeout, so that no peer needs heartbeats. A replay ends long before it.
 DISABLED_TIMEOUT_S = 1e12
 
 
 class EventLoop:
-    def __init__(self, scheduler: Scheduler) -> None:
+    def __init__(self, scheduler: DirectScheduler) -> None:
         self.scheduler = scheduler
         self.view = LedgerView(scheduler.ledger, 0.0)
         self.now_s = 0.0

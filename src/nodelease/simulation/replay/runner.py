@@ -11,7 +11,7 @@ from nodelease.protocol.identifiers import OwnerKind, format_owner
 from nodelease.protocol.message import Command, Message
 from nodelease.protocol.resources import JobSpec, Principal, ReservationSpec, Run, UrgentSpec
 from nodelease.protocol.service_host import RunPilots, ServiceHello, ServiceReport
-from nodelease.scheduler.core import Scheduler
+from nodelease.simulation.direct_scheduler import DirectScheduler
 from nodelease.simulation.replay.agents import BOOT_ID, Agents
 from nodelease.simulation.replay.events import DISABLED_TIMEOUT_S, EventLoop
 from nodelease.simulation.replay.pilots import USER, Workflow
@@ -82,7 +82,7 @@ class _Replay:
     ) -> None:
         self._scenario, self._policy, self._report_progress = scenario, policy, report_progress
         config = _create_config(scenario, policy)
-        self._scheduler = Scheduler(config, 1, [], 0.0)
+        self._scheduler = DirectScheduler(config, 1, [], 0.0)
         self._open_request_ids: list[str] = []
         self._reserved_request_ids: set[str] = set()  # Inside the reservation, and not started.
         self._loop = EventLoop(self._scheduler)

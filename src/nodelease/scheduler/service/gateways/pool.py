@@ -10,16 +10,17 @@ from collections.abc import Callable
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.clock import read_clock_s
+from nodelease.scheduler.agents.messages import AgentClosed
 from nodelease.scheduler.service.child_processes import start_child_process
 from nodelease.scheduler.service.gateways.messages import (
     MAX_BATCH_BYTES,
     SOCKET_HEADER,
-    AgentClosed,
     GatewaySettings,
     GatewayStatus,
     GatewayToReplica,
 )
-from nodelease.scheduler.service.gateways.relay import AgentReceiver, ReplicaEnd
+from nodelease.scheduler.service.peers import Peers
+from nodelease.scheduler.service.table_links import TableLink
 from nodelease.transport.connection import SERIAL_NUMBERS, Connection, Handler, LocalConnection
 from nodelease.transport.endpoints import MAX_BACKOFF_S
 from nodelease.transport.tls import Identity
@@ -31,6 +32,7 @@ CHECK_INTERVAL_S = 0.1
 START_TIMEOUT_S = 60.0
 RESTART_INTERVAL_S = 1.0  # Between two starts of one gateway.
 WARNING_INTERVAL_S = 10.0
+MAX_DELIVERY_S = 0.005  # A few bytes report on many nodes, and must not delay the leader's next commit.
 
 _logger = logging.getLogger(__name__)
 
@@ -38,16 +40,17 @@ _logger = logging.getLogger(__name__)
 class GatewayHandle:
     """The replica's state of one gateway process."""
 
-    def __init__(self, name: str, socket_channel: socket.socket, receiver: AgentReceiver) -> None:
+    def __init__(self, name: str, socket_channel: socket.socket, peers: Peers) -> None:
         handler = Handler(
             GatewayToReplica,
             lambda _: None,
             self._handle_message,
             lambda _: None,
             max_frame_bytes=MAX_BATCH_BYTES,
+            max_delivery_s=MAX_DELIVERY_S,
         )
         self.link = LocalConnection(Identity("gateway", name), handler)
-        self.end = ReplicaEnd(self.link, receiver)
+        self.end = TableLink(self.link.send, self.link.flush, peers)
         self.socket_count = 0
         self.ready_at_s = math.inf  # When its first message arrived.
         self.has_handshake_backlog = False
@@ -78,18 +81,18 @@ class GatewayHandle:
         if isinstance(message, GatewayStatus):
             self.ready_at_s = min(self.ready_at_s, read_clock_s())
             self.has_handshake_backlog = message.has_handshake_backlog
-        elif isinstance(message, AgentClosed):
-            self.socket_count -= 1
-        self.end.handle_gateway_message(message)
+        else:
+            self.socket_count -= isinstance(message, AgentClosed)
+            self.end.handle_message(message)
 
 
 class GatewayPool:
     def __init__(
-        self, config: SiteConfig, replica_name: str, receiver: AgentReceiver, on_loss: Callable[[str], None]
+        self, config: SiteConfig, replica_name: str, peers: Peers, on_loss: Callable[[str], None]
     ) -> None:
-        """`on_loss` gets the cause of a gateway's failure, before `receiver` learns of its lost agents."""
+        """`on_loss` gets the cause of a gateway's failure, before `peers` learns of its lost agents."""
         self._config, self._replica_name = config, replica_name
-        self._receiver, self._on_loss = receiver, on_loss
+        self._peers, self._on_loss = peers, on_loss
         self._process_count = config.gateway.process_count
         self._handles: dict[str, GatewayHandle] = {}
         self._waiting_count = 0
@@ -155,9 +158,10 @@ class GatewayPool:
                 process = stack.enter_context(
                     start_child_process(f"{__package__}.process", settings, descriptors)
                 )
-            handle = GatewayHandle(name, channel, self._receiver)
+            handle = GatewayHandle(name, channel, self._peers)
             await asyncio.get_running_loop().create_connection(lambda: handle.link, sock=link_socket)
             stack.callback(handle.link.close)
+            self._peers.add_link(handle.end)
             self._handles[name] = handle
             stack.callback(self._handles.pop, name)
             failure = await handle.wait_for_failure(self._config.timeouts.authority_timeout_s)
@@ -165,7 +169,7 @@ class GatewayPool:
             _logger.warning("%s, so it is replaced", cause)
             if handle.end.agents:
                 self._on_loss(cause)
-            handle.end.remove_agents()
+            self._peers.remove_link(handle.end)
 
     def _create_settings(self, name: str, *descriptors: int) -> GatewaySettings:
         return GatewaySettings(

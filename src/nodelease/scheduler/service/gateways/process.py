@@ -8,34 +8,32 @@ import logging
 import math
 import socket
 import sys
-import time
 from pathlib import Path
 
 import msgspec
 
 from nodelease.daemon import run_daemon
 from nodelease.linux import bind_to_parent
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.node import AgentHello
+from nodelease.scheduler.agents.messages import AgentMessage, Authority, ToTable
+from nodelease.scheduler.agents.table import AgentTable
 from nodelease.scheduler.service.garbage_collection import run_collections
 from nodelease.scheduler.service.gateways.messages import (
     MAX_BATCH_BYTES,
     SOCKET_HEADER,
     GatewaySettings,
     GatewayStatus,
-    GrantCommand,
-    ReplicaToGateway,
-    SetCommand,
 )
-from nodelease.scheduler.service.gateways.relay import GatewayEnd
 from nodelease.scheduler.service.read_limits import create_agent_handler
 from nodelease.transport.connection import Connection, Handler, LocalConnection
 from nodelease.transport.paced_listener import ACCEPT_BATCH_SIZE
 from nodelease.transport.tls import Identity, create_context
 from nodelease.transport.tls_layer import MAX_RECORD_BYTES, HandshakePool, TlsLayer
 
-# The longest delay of an unchanged report. It can make a time that is sent to the agent that much earlier.
-STATUS_INTERVAL_S = 0.05
-LEADING_TIMEOUT_S = 60.0  # Agents send heartbeats only to the leader.
-GRANT_SLICE_S = 0.02  # Of one iteration of the event loop. Further commands wait for the next.
+STATUS_INTERVAL_S = 0.05  # The longest delay of a heartbeat.
+REPORT_INTERVAL_S = 0.002  # The reports that follow a forwarded one within this time form sets.
+LEADING_TIMEOUT_S = 60.0  # Only a leader extends its `Authority`.
 
 _logger = logging.getLogger(__name__)
 
@@ -50,21 +48,19 @@ class Gateway:
         self._link = LocalConnection(
             Identity("replica", settings.replica_name),
             Handler(
-                ReplicaToGateway,
+                ToTable,
                 lambda _: None,
                 self._handle_replica_message,
                 lambda _: None,
                 max_frame_bytes=MAX_BATCH_BYTES,
             ),
         )
-        self._end = end = GatewayEnd(self._link)
+        self._table = table = AgentTable(self._link.send, read_clock_s)
         self._agent_handler = create_agent_handler(
-            end.handle_open, end.handle_agent_message, lambda agent: end.handle_close(agent.serial_number)
+            self._handle_agent_message, lambda agent: table.handle_close(agent.serial_number)
         )
-        self._status_time_s = self._heartbeat_time_s = -math.inf
-        self._command: SetCommand | None = None  # The latest.
-        self._unsent_grants: list[tuple[SetCommand, GrantCommand]] = []
-        self._slice_end_s: float | None = None
+        self._status_time_s = self._authority_time_s = -math.inf
+        self._is_forwarding = self._is_sending = False  # A callback is scheduled.
 
     async def run(self) -> None:
         link_socket = socket.socket(fileno=self._settings.link_descriptor)
@@ -83,40 +79,44 @@ class Gateway:
                 raise asyncio.CancelledError  # Ends the group's tasks, and then the process.
 
     def _is_leading(self) -> bool:
-        return self._loop.time() < self._heartbeat_time_s + LEADING_TIMEOUT_S
+        return self._loop.time() < self._authority_time_s + LEADING_TIMEOUT_S
 
     def _send_status(self) -> None:
         self._status_time_s = self._loop.time()
-        if not self._link.is_writing_paused:  # Otherwise each agent's newest heartbeat waits in `_end`.
-            if heartbeats := self._end.take_heartbeats():
-                self._heartbeat_time_s = self._status_time_s
-            self._link.send(GatewayStatus(heartbeats, self._handshakes.is_backlogged))
+        if not self._link.is_writing_paused:  # Otherwise each agent's newest report waits in the table.
+            self._table.flush_heartbeats()
+            self._link.send(GatewayStatus(self._handshakes.is_backlogged))
             self._link.flush()
 
-    def _handle_replica_message(self, _: Connection, message: ReplicaToGateway) -> None:
-        if isinstance(message, SetCommand):
-            self._command = message
-        elif isinstance(message, GrantCommand) and self._command is not None:
-            self._unsent_grants.append((self._command, message))
-            self._send_grants()
-        else:
-            self._end.handle_replica_message(message)
+    def _handle_agent_message(self, connection: Connection, message: AgentHello | AgentMessage) -> None:
+        self._table.handle_agent_message(connection, message)
+        if not self._is_forwarding and self._table.has_unsent_reports:
+            self._is_forwarding = True
+            self._loop.call_soon(self._forward_reports)
+
+    def _forward_reports(self) -> None:
+        self._is_forwarding = self._table.has_unsent_reports
+        if self._is_forwarding:
+            self._loop.call_later(REPORT_INTERVAL_S, self._forward_reports)
+            if not self._link.is_writing_paused:
+                self._table.flush_reports()
+                self._link.flush()
+
+    def _handle_replica_message(self, _: Connection, message: ToTable) -> None:
+        self._table.handle_replica_message(message)
+        if isinstance(message, Authority):
+            self._authority_time_s = self._loop.time() if message.term >= 0 else -math.inf
+        if not self._is_sending and self._table.has_unsent_terms:
+            self._is_sending = True
+            self._loop.call_soon(self._send_next_slice)
         if self._loop.time() > self._status_time_s + 2 * STATUS_INTERVAL_S:  # A long batch is not a hang.
             self._send_status()
 
-    def _send_grants(self) -> None:
-        """Like `Peers`, send the newest first, so that a large launch delays no later message."""
-        if self._slice_end_s is None:
-            self._slice_end_s = time.monotonic() + GRANT_SLICE_S
-            self._loop.call_soon(self._end_slice)
-        while self._unsent_grants and time.monotonic() < self._slice_end_s:
-            for message in self._unsent_grants.pop():
-                self._end.handle_replica_message(message)
-
-    def _end_slice(self) -> None:
-        self._slice_end_s = None
-        if self._unsent_grants:
-            self._send_grants()
+    def _send_next_slice(self) -> None:
+        self._table.send_next_slice()
+        self._is_sending = self._table.has_unsent_terms
+        if self._is_sending:
+            self._loop.call_soon(self._send_next_slice)
 
     def _receive_sockets(self, channel: socket.socket, group: asyncio.TaskGroup) -> None:
         for _ in range(ACCEPT_BATCH_SIZE):
@@ -136,7 +136,7 @@ class Gateway:
                 )
             else:
                 _logger.warning("cannot accept an agent's connection: the gateway is at its descriptor limit")
-                self._end.handle_close(serial_number)
+                self._table.handle_close(serial_number)
 
     async def _open_connection(self, tcp_socket: socket.socket, serial_number: int, received: bytes) -> None:
         connection = Connection(lambda peer: self._agent_handler if peer.role == "agent" else None)
@@ -146,7 +146,7 @@ class Gateway:
         except OSError as error:
             _logger.debug("a handshake failed: %r", error)
         if not connection.was_opened:
-            self._end.handle_close(serial_number)
+            self._table.handle_close(serial_number)
 
 
 def run_gateway(settings: GatewaySettings) -> None:
