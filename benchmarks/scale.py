@@ -54,7 +54,7 @@ def add_site_options(parser: argparse.ArgumentParser, agents_per_process: int) -
     local.add_argument(
         "--agents-per-process", type=parse_count, default=agents_per_process, help="each has 5 descriptors"
     )
-    local.add_argument("--gateways", type=int, default=0, help="gateway processes of each scheduler")
+    local.add_argument("--gateways", type=int, help="gateway processes of each scheduler, if not automatic")
     add_remote_options(parser)
 
 
@@ -130,7 +130,8 @@ def inject_local_faults(cluster: LocalCluster, duration_s: float) -> None:
 @contextlib.contextmanager
 def start_local_site(options: argparse.Namespace) -> Iterator[Site]:
     names = [f"model{index:05}" for index in range(options.nodes - 1)]  # A local cluster has one real agent.
-    settings: dict[str, Any] = {"external_agent_names": names, "gateway": {"process_count": options.gateways}}
+    gateway = None if options.gateways is None else {"process_count": options.gateways}
+    settings: dict[str, Any] = {"external_agent_names": names, "gateway": gateway}
     with start_temporary_cluster(1, options.slots, **settings) as (cluster, directory):
         addresses = assign_addresses(cluster, names)
         targets = create_model_targets(

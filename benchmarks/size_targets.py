@@ -43,7 +43,6 @@ MAX_GENERATOR_LAG_FRACTION = 0.25  # Of a target. With a larger p99, a miss may 
 STORM_INTERVAL_S, TENTH_INTERVAL_S, TENTH_COUNT = 0.5, 10.0, 3
 FAILOVER_RATE, FAILOVER_DURATION_S, FAILOVER_DELAY_S = 20.0, 8.0, 2.0
 SETTLING_DURATION_S = 3.0
-NODES_PER_GATEWAY = 17_000
 
 
 class Usage(NamedTuple):
@@ -259,9 +258,8 @@ class Benchmark:
 def start_site(
     options: argparse.Namespace, stack: contextlib.ExitStack
 ) -> tuple[LocalCluster, ScaleWorkload, ProcessGroup]:
-    settings = {"gateway": {"process_count": math.ceil(options.nodes / NODES_PER_GATEWAY)}}
     os.environ["PYTHONPATH"] = str(Path(__file__).with_name("socketless_site"))
-    cluster, directory = stack.enter_context(start_temporary_cluster(1, options.slots, **settings))
+    cluster, directory = stack.enter_context(start_temporary_cluster(1, options.slots))
     if options.logs:
         stack.callback(shutil.copytree, cluster.state_directory / "logs", options.logs, dirs_exist_ok=True)
     names = [f"{MODEL_NAME_PREFIX}{index:06}" for index in range(options.nodes - 1)]

@@ -161,10 +161,7 @@ class Policy(Section, frozen=True, kw_only=True):
 class Gateway(Section, frozen=True, kw_only=True):
     """The child processes of each scheduler replica that hold its connections to agents."""
 
-    # Gateways take the agents' descriptors, TLS and most of a heartbeat's cost out of the leader. They are
-    # off because a small site gains nothing from more processes that can fail. Above 15,000 nodes, set one
-    # for every 17,000 or fewer; each holds at most 19,000. journal/gateways.md has the measurements.
-    process_count: Annotated[int, Meta(ge=0, le=64)] = 0
+    process_count: Annotated[int, Meta(ge=0, le=64)] | None = None  # Default: from the nodes and the cores.
 
 
 class Pool(Section, frozen=True, kw_only=True):

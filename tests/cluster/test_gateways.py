@@ -14,6 +14,7 @@ from nodelease import Client
 from nodelease.config import load_site_config
 from nodelease.local.processes import read_status
 from nodelease.protocol.identifiers import split_address
+from nodelease.scheduler.service.gateways.pool import compute_gateway_count
 from nodelease.transport.tls import Identity, create_context
 from nodelease.verify.waiting import start_thread, wait_until
 from tests.cluster.support import (
@@ -153,6 +154,32 @@ def test_heartbeats_renew_leases_and_a_silent_agent_is_quarantined(start_cluster
             assert wait_until(list_quarantined_names, TIMEOUT_S, "a quarantine") == [agent.name]
         wait_until(lambda: not list_quarantined_names(), TIMEOUT_S, "the node to rejoin")
         workload.wait_until_busy(TIMEOUT_S)
+    assert_gate_passes(workload)
+
+
+@pytest.mark.parametrize(
+    ("node_count", "core_count", "expected_count"),
+    [(1000, 32, 0), (4000, 2, 1), (4000, 4, 2), (4000, 32, 6), (100_000, 4, 6), (200_000, 8, 12)],
+)
+def test_gateway_count_follows_from_the_nodes_and_the_cores(node_count, core_count, expected_count):
+    assert compute_gateway_count(node_count, core_count) == expected_count
+
+
+def test_growing_cluster_gets_gateways_beside_its_direct_agents(start_cluster, start_workload, patch_daemons):
+    patch_daemons(
+        "import nodelease.scheduler.service.gateways.pool as p",
+        f"p.MAX_DIRECT_NODE_COUNT, p.MAX_PARALLEL_GATEWAY_COUNT = {NODE_COUNT - 1}, 1",
+    )
+    cluster = start_cluster(NODE_COUNT, 1, replicas=1)
+    address, leader = load_site_config(cluster.site_config_path).scheduler[0].address, find_leader(cluster)
+    [gateway] = wait_until(lambda: list_gateways(leader), TIMEOUT_S, "a gateway")
+    [agent] = [process for process in cluster.list_processes() if process.name == "node0001"]
+    with inject_fault(cluster, [agent], signal.SIGKILL):
+        pass
+    wait_until(lambda: count_connections(gateway, address) == 1, TIMEOUT_S, "the restarted agent")
+    workload = start_workload(cluster, task_duration_s=LONG_TASK_DURATION_S)
+    workload.fill_cluster(2)
+    run_request(workload)
     assert_gate_passes(workload)
 
 

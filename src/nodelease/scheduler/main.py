@@ -50,12 +50,11 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
         async with asyncio.TaskGroup() as group:
             create_connection = functools.partial(Connection, replica.select_handler)
             pool = replica.handshakes
-            pass_socket = replica.gateways.pass_socket if config.gateway.process_count else None
-            group.create_task(replica.gateways.run())
+            group.create_task(replica.gateways.run(replica.count_nodes))
             group.create_task(supervise_heartbeat_process(config, settings.name))
             group.create_task(
                 accept_connections(
-                    listening_socket, context, create_connection, pool, AGENT_PRIORITY, pass_socket
+                    listening_socket, context, create_connection, pool, AGENT_PRIORITY, replica.gateways
                 )
             )
             group.create_task(frontends.run())

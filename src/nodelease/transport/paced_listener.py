@@ -11,7 +11,8 @@ import resource
 import socket
 import ssl
 from collections import Counter
-from collections.abc import Awaitable, Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator
+from typing import Protocol
 
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.transport.endpoints import LISTEN_BACKLOG, MIN_BACKOFF_S, SERVICE_SERVER_NAME, resolve_address
@@ -20,7 +21,7 @@ from nodelease.transport.tls_layer import HANDSHAKE_TIMEOUT_S, MAX_RECORD_BYTES,
 # In one iteration of the event loop. The kernel's queue has no priorities and overflows, so this is several
 # times the handshakes of an iteration.
 ACCEPT_BATCH_SIZE = 256
-# With `pass_socket`: beyond this many sockets that wait for a ClientHello, a further one is passed without it
+# With gateways: beyond this many sockets that wait for a ClientHello, a further one is passed without it
 # after the delay. Otherwise a storm of slow agents uses up the descriptors. A passed pilot dials again.
 MAX_SILENT_SOCKETS = 4096
 CLIENT_HELLO_DELAY_S = 0.25
@@ -33,6 +34,12 @@ FLOOD_INTERVAL_S = 0.02  # Between the starts of two such handshakes, after a fa
 MAX_BACKLOG_COUNT, MIN_HOST_COUNT = 4096, 8
 
 _logger = logging.getLogger(__name__)
+
+
+class Gateways(Protocol):
+    def is_in_use(self) -> bool: ...
+
+    async def pass_socket(self, tcp_socket: socket.socket, received: bytes) -> None: ...
 
 
 class _Backlog:
@@ -82,17 +89,17 @@ async def accept_connections(
     create_protocol: Callable[[], asyncio.BaseProtocol],
     pool: HandshakePool,
     priority: int,
-    pass_socket: Callable[[socket.socket, bytes], Awaitable[None]] | None = None,
+    gateways: Gateways | None = None,
 ) -> None:
     """Accept until cancelled. A handshake has `priority`, unless it names `SERVICE_SERVER_NAME`.
 
-    If given, `pass_socket` takes each socket without that name, and the bytes that were read from it.
+    `gateways` that are in use take each socket without that name, and the bytes that were read from it.
     """
     loop, silent_sockets, handshakes = asyncio.get_running_loop(), _Backlog(), _Backlog()
     flood_lock = asyncio.Lock()
 
     async def receive_client_hello(tcp_socket: socket.socket, host: str) -> bytes:
-        if pass_socket is None:
+        if gateways is None or not gateways.is_in_use():
             is_full = silent_sockets.is_full(host)
         else:
             is_full = silent_sockets.total_count >= MAX_SILENT_SOCKETS
@@ -120,8 +127,8 @@ async def accept_connections(
         try:
             client_hello = client_hello or await receive_client_hello(tcp_socket, host)
             is_service = _is_service(client_hello)
-            if pass_socket is not None and not is_service:
-                await pass_socket(tcp_socket, client_hello)
+            if gateways is not None and gateways.is_in_use() and not is_service:
+                await gateways.pass_socket(tcp_socket, client_hello)
                 return
             source = (host, is_service)
             if not client_hello or handshakes.is_full(source):

@@ -26,6 +26,10 @@ from nodelease.transport.endpoints import MAX_BACKOFF_S
 from nodelease.transport.tls import Identity
 
 MAX_SOCKETS_PER_GATEWAY = 19_000  # So that it needs fewer than 20,000 descriptors.
+# A small site gains nothing from more processes that can fail. journal/agent-table.md has the measurements.
+MAX_DIRECT_NODE_COUNT = 1500
+NODES_PER_GATEWAY = 17_000
+MAX_PARALLEL_GATEWAY_COUNT = 6  # They send a request's messages together, and leave two cores.
 MAX_WAITING_SOCKETS = 4096  # In the replica. The agents of further ones dial again.
 PASS_RETRY_INTERVAL_S = 0.05
 CHECK_INTERVAL_S = 0.1
@@ -35,6 +39,12 @@ WARNING_INTERVAL_S = 10.0
 MAX_DELIVERY_S = 0.005  # A few bytes report on many nodes, and must not delay the leader's next commit.
 
 _logger = logging.getLogger(__name__)
+
+
+def compute_gateway_count(node_count: int, core_count: int) -> int:
+    if node_count <= MAX_DIRECT_NODE_COUNT:
+        return 0
+    return max(math.ceil(node_count / NODES_PER_GATEWAY), min(core_count - 2, MAX_PARALLEL_GATEWAY_COUNT))
 
 
 class GatewayHandle:
@@ -93,7 +103,7 @@ class GatewayPool:
         """`on_loss` gets the cause of a gateway's failure, before `peers` learns of its lost agents."""
         self._config, self._replica_name = config, replica_name
         self._peers, self._on_loss = peers, on_loss
-        self._process_count = config.gateway.process_count
+        self._process_count = config.gateway.process_count or 0  # It never shrinks.
         self._handles: dict[str, GatewayHandle] = {}
         self._waiting_count = 0
         self._warning_time_s = -math.inf
@@ -106,10 +116,22 @@ class GatewayPool:
             for handle in self._handles.values()
         )
 
-    async def run(self) -> None:
+    def is_in_use(self) -> bool:
+        """Return whether gateways get the new connections. The replica keeps those that it has."""
+        return self._process_count > 0
+
+    async def run(self, count_nodes: Callable[[], int]) -> None:
+        started_count = 0
         async with asyncio.TaskGroup() as group:
-            for number in range(1, self._process_count + 1):
-                group.create_task(self._supervise_gateway(f"gateway{number}"))
+            while True:
+                if self._config.gateway.process_count is None:
+                    node_count = max(count_nodes(), len(self._peers.agent_names))
+                    count = compute_gateway_count(node_count, len(os.sched_getaffinity(0)))
+                    self._process_count = max(self._process_count, count)
+                for number in range(started_count + 1, self._process_count + 1):
+                    group.create_task(self._supervise_gateway(f"gateway{number}"))
+                started_count = self._process_count
+                await asyncio.sleep(CHECK_INTERVAL_S)
 
     async def pass_socket(self, tcp_socket: socket.socket, received: bytes) -> None:
         """Give `tcp_socket` to the gateway with the fewest that can take it, and close it here."""
