@@ -1,8 +1,8 @@
 """The CPU time of the leader's state machine under the load of scale_shift.py, with the encoding of records.
 
-In-process and on virtual time, without sockets, HTTP, commits or garbage collections. The leader takes one
+In-process and on virtual time, without gateways, sockets, HTTP, commits or garbage collections. It takes one
 step in each tick, and each message takes one tick. The phases are a shift, heartbeats, dry runs, single large
-requests and a drain of all nodes.
+requests, a drain of all nodes, and a request for all that pilots have.
 """
 
 import argparse
@@ -25,25 +25,65 @@ from scale_workload import BATCH_NODE_FRACTION, GROWTH_FACTOR, LONG_JOB_NODE_FRA
 
 from nodelease.config import SiteConfig, Timeouts
 from nodelease.protocol.allocation import Accept, Allocation, AllocationDelta, NodeCost, PilotHello, Renew
-from nodelease.protocol.message import Command, Message
-from nodelease.protocol.node import Grant, NodeDescription
+from nodelease.protocol.message import Command, LeaderAnnouncement, Message
+from nodelease.protocol.node import Grant, NodeDescription, Probe, ProgramAnswer
 from nodelease.protocol.resources import JobSpec, NodeSelection, PilotSpec, Principal, UrgentSpec
 from nodelease.protocol.service_host import PilotProcess, RunPilots, ServiceHello, ServiceReport
+from nodelease.scheduler.agents.messages import Authority, FromTable, Heartbeats, SetReport, SetTerms
+from nodelease.scheduler.agents.table import AgentTable
 from nodelease.scheduler.api.routes import MAX_COMMIT_NODE_COUNT
+from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.service.batch_log import BatchLog
 from nodelease.scheduler.service.ledger_codec import LedgerCodec
-from nodelease.simulation.direct_scheduler import DirectScheduler
 from nodelease.simulation.model_agent import ModelAgent
+from nodelease.transport.tls import Identity
 from nodelease.verify.metrics import compute_percentile
 from nodelease.verify.workload import compute_pilot_sizes
 
 TICK_S = 0.015
 SLOT_COUNT = 7
+GATEWAY_COUNT = 6  # Each sends one slice in a tick.
 NEVER_S = 1e8
 REAL_NODE_COUNT = 400
 DRY_RUN_COUNT = 11
 COMMAND = Command(("perl", "probe.pl"))
 PRINCIPAL = Principal("user", "admin")
+
+
+class Agent:
+    """A model agent, and its connection to the table."""
+
+    def __init__(self, site: "Site", name: str, description: NodeDescription) -> None:
+        self.peer, self.serial_number, self.created_at_s = Identity("agent", name), len(site.names), 0.0
+        self._site, self.model, self._nonce = site, ModelAgent(description), 0.0
+
+    def send(self, message: Message) -> None:
+        site = self._site
+        if isinstance(message, Probe) and message.program_query:
+            site.table.handle_agent_message(self, ProgramAnswer(message.program_query.id, ""))
+            return
+        self._nonce = getattr(message, "nonce", None) or getattr(message, "cluster_time_s", self._nonce)
+        self.model.apply_message(message, site.now_s)
+        self.send_report()
+        if isinstance(message, Grant) and message.owner in site.durations_s:
+            site.call_later(site.durations_s[message.owner], partial(self._end_command, message.epoch))
+
+    def send_probe(self, probe: Probe) -> None:
+        if not probe.is_conditional:
+            self.send(probe)
+
+    def flush(self) -> None:
+        pass
+
+    def send_report(self) -> None:
+        report = self.model.build_report(self._site.now_s)
+        report.term, report.nonce = 1, self._nonce
+        self._site.table.handle_agent_message(self, report)
+
+    def _end_command(self, epoch: int) -> None:
+        if self.model.epoch == epoch:
+            self.model.exit_code = 0
+            self.send_report()
 
 
 class Site:
@@ -57,17 +97,20 @@ class Site:
             timeouts=timeouts,
         )
         self.now_s = 1000.0
-        self.scheduler, self.codec = DirectScheduler(config, 1, [], self.now_s), LedgerCodec()
+        self.scheduler, self.codec = Scheduler(config, 1, [], self.now_s), LedgerCodec()
         self.batch_log = BatchLog()
         self.codec.node_sets.is_enabled = True
-        self.agents: dict[str, ModelAgent] = {}
+        self.agents: dict[str, Agent] = {}
+        self.names: list[str] = []  # By serial number.
+        self.table = AgentTable(self._receive_from_table, lambda: self.now_s)
+        self.table.handle_replica_message(Authority(1, 0.0, math.inf, timeouts.node_lease_s))
         self.profile: cProfile.Profile | None = None
         self.step_times_s: list[float] = []
         self.counts: Counter[str] = Counter()
         self._inbox: list[Callable[[float], object]] = []
         self._timers: list[tuple[float, int, Callable[[], None]]] = []
         self._numbers = itertools.count()
-        self._durations_s: dict[str, float] = {}
+        self.durations_s: dict[str, float] = {}
         self._demands: dict[str, int] = {}
         self._costs: dict[str, list[NodeCost]] = {}
         self._connect_agents(options.nodes)
@@ -80,8 +123,11 @@ class Site:
                 f"node{index:06}",
                 NodeDescription("host:1", SLOT_COUNT, labels={"agent": kind}),
             )
-            self.agents[name] = agent = ModelAgent(description)
-            self._inbox.append(partial(self.scheduler.handle_agent_message, name, agent.build_hello()))
+            self.agents[name] = agent = Agent(self, name, description)
+            self.names.append(name)
+            self.table.handle_agent_message(agent, agent.model.build_hello())
+            self.scheduler.handle_agent_hello(name, agent.model.build_hello(), self.now_s)
+        self.table.handle_replica_message(SetTerms(LeaderAnnouncement(1), list(range(node_count))))
         self._inbox.append(partial(self.scheduler.handle_service_message, "host", ServiceHello("boot")))
         self.advance_time(5.0)
 
@@ -120,14 +166,14 @@ class Site:
             command=COMMAND,
             labels={"agent": request.agent_kind},
         )
-        self._durations_s[f"urgent:{spec.id}"] = request.duration_s
-        self._inbox.append(lambda now_s: self.scheduler.request_urgent(spec, PRINCIPAL, now_s))
+        self.durations_s[f"urgent:{spec.id}"] = request.duration_s
+        self._inbox.append(
+            lambda now_s: self.scheduler.request_urgent(spec, PRINCIPAL, now_s, check_program=True)
+        )
 
     def send_heartbeats(self) -> None:
-        """Each is the latest report again, as from a gateway."""
-        nodes = list(self.scheduler.ledger.nodes.values())
-        random.shuffle(nodes)
-        self._inbox.append(partial(self.scheduler.handle_heartbeats, [(n.name, n.report) for n in nodes]))
+        for agent in random.sample(list(self.agents.values()), len(self.agents)):
+            agent.send_report()
 
     def change_all_nodes(self, change: Callable[[NodeSelection, float], object], grace_s: float) -> None:
         """In parts, as the HTTP API does."""
@@ -144,6 +190,9 @@ class Site:
             self.now_s += TICK_S
             while self._timers and self._timers[0][0] <= self.now_s:
                 heapq.heappop(self._timers)[2]()
+            for _ in range(GATEWAY_COUNT):
+                self.table.send_next_slice()
+            self.table.flush_heartbeats()
             if self._inbox or self.scheduler.get_next_step_time() <= self.now_s:
                 self._run_step()
 
@@ -164,23 +213,19 @@ class Site:
             written_keys=len(puts) + len(deleted_keys), written_bytes=sum(map(len, puts.values()))
         )
         self.counts.update(received=len(inbox), sent=len(output.messages))
+        self.counts.update(sent=len(output.terms), stored_nodes=len(output.nodes))
+        for terms in output.terms:
+            serial_numbers = [self.agents[name].serial_number for name in terms.agents]
+            self.table.handle_replica_message(terms.select_agents(serial_numbers, terms.grants))
         for role, name, message in output.messages:
             getattr(self, f"_deliver_to_{role}")(name, message)
 
-    def _send_report(self, name: str) -> None:
-        report = self.agents[name].build_report(self.now_s)
-        self._inbox.append(partial(self.scheduler.handle_agent_message, name, report))
-
-    def _deliver_to_agent(self, name: str, message: Message) -> None:
-        agent = self.agents[name]
-        agent.apply_message(message, self.now_s)
-        self._send_report(name)
-        if isinstance(message, Grant) and message.owner in self._durations_s:
-            self.call_later(self._durations_s[message.owner], partial(self._end_command, name))
-
-    def _end_command(self, name: str) -> None:
-        self.agents[name].exit_code = 0
-        self._send_report(name)
+    def _receive_from_table(self, message: FromTable) -> None:
+        names = [self.names[number] for number in getattr(message, "serial_numbers", ())]
+        if isinstance(message, SetReport):
+            self._inbox.append(partial(self.scheduler.handle_agent_messages, names, message.message))
+        elif isinstance(message, Heartbeats):
+            self._inbox.append(partial(self.scheduler.handle_heartbeats, names))
 
     def _deliver_to_service(self, name: str, message: Message) -> None:
         processes = message.pilots if isinstance(message, RunPilots) else []
@@ -218,7 +263,8 @@ def measure_phase(site: Site, title: str, duration_s: float, requests: Iterable[
     times_s, ledger = site.step_times_s, site.scheduler.ledger
     print(
         f"{title}: {sum(times_s):.3f} s of CPU in {duration_s:g} s; steps: "
-        f"p50 {1000 * compute_percentile(times_s, 0.5):.1f} ms, max {1000 * max(times_s):.0f} ms"
+        f"p50 {1000 * compute_percentile(times_s, 0.5):.1f} ms, max {1000 * max(times_s):.0f} ms; "
+        f"above 0.1 s: {[round(time_s, 2) for time_s in times_s if time_s > 0.1]}"
     )
     runs = [run.record for run in ledger.runs.values() if run.record.submit_time_s > started_at_s]
     if latencies_s := [run.urgent.timeline.get("committed", math.inf) for run in runs if run.urgent]:
@@ -267,6 +313,11 @@ def main() -> None:
     measure_phase(site, "a drain of all nodes", 12.0)
     site.change_all_nodes(site.scheduler.resume_nodes, 0.0)
     measure_phase(site, "their resumption", 15.0)
+    node_count = sum(pilot.regular_node_count for pilot in site.scheduler.ledger.pilots.values())
+    request = Request(
+        0.0, node_count - REAL_NODE_COUNT if node_count > 2 * REAL_NODE_COUNT else 1, "model", 2.0
+    )
+    measure_phase(site, f"a request for {request.node_count} nodes", 8.0, [request])
 
 
 if __name__ == "__main__":
