@@ -84,6 +84,8 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
 - [Starting commands without a thread handoff](task-spawn-threads.md)
 - [The leader's work for each request at 100,000 nodes](request-rate.md)
 - [Gateways](gateways.md)
+- [Sets of nodes between the leader and its agents](agent-table.md)
+- [Sets of nodes in the store](node-sets.md)
 - [The scheduler at 10,000 nodes](scale.md)
 - [A loaded cluster of 100,000 nodes on separate machines](loaded-cluster.md)
 - [The new features through each interface](feature-interfaces.md)

@@ -289,7 +289,7 @@ CASES = [  # (plant_bug, profile, expected_checks)
     (omit_return_margin, "scheduler", {"loan_return"}),
     (recall_loan_early, "none", {"firm_loan"}),
     (renew_node_leases_only_from_pilot, "pilot", {"outage_kills_nothing"}),
-    (renew_node_leases_without_authority, "mixed", {"one_attempt"}),
+    (renew_node_leases_without_authority, "mixed", {"lease_bound"}),
     (kill_at_signal_time, "none", {"notice_period"}),
     (refuse_when_victims_need_time, "none", {"feasible_request"}),
     (never_report_settled_queue, "none", {"liveness"}),

@@ -30,6 +30,7 @@ from nodelease.protocol.node import (
     Probe,
     ProgramAnswer,
     ProgramQuery,
+    RenewNode,
     SchedulerToAgent,
 )
 from nodelease.transport.connection import Connection, Handler
@@ -143,6 +144,11 @@ class AgentProcess(Process):
         self._receive_messages()
         if isinstance(message, Grant) and message.boot_id == self._boot_id:
             self._site.checker.record_grant(self.machine, message)
+        elif (
+            isinstance(message, RenewNode)
+            and self._boot_id == self._site.checker.ledger.boot_ids[self.name, message.epoch]
+        ):
+            self._site.checker.record_renewal(self.machine, message)
         self._apply_effects(self._fence.handle_scheduler_message(message, self.machine.read_clock_s()))
 
     def _handle_pilot(self, connection: Connection, message: PilotCommand) -> None:

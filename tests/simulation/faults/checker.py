@@ -6,7 +6,8 @@ from collections import Counter, defaultdict
 from nodelease.agent.ownership import ORDERLY_END_LEAD_S
 from nodelease.config import Timeouts
 from nodelease.pilot.queue.records import Ended, Record, Withdrawn
-from nodelease.protocol.node import Grant, NodeReport
+from nodelease.protocol.clock import MAX_CLOCK_DRIFT
+from nodelease.protocol.node import Grant, NodeReport, RenewNode
 from nodelease.protocol.tasks import Task
 from tests.simulation.faults.event_loop import EventLoop, Machine
 from tests.simulation.faults.evidence import Execution, ViolationError
@@ -69,6 +70,15 @@ class Checker:
             if earlier.is_running or earlier.attempt_id.attempt >= execution.attempt_id.attempt:
                 raise ViolationError("one_attempt", f"{execution} started beside or after {earlier}")
         self._attempts[execution.owner, execution.attempt_id.task_id].append(execution)
+
+    def record_renewal(self, machine: Machine, renewal: RenewNode) -> None:
+        """A pilot that learns of a fence counts on this bound."""
+        fence_time_s = self.ledger.fence_times_s.get((machine.name, renewal.epoch), math.inf)
+        renewed_time_s = machine.get_true_time_s(renewal.lease_until_s - self._timeouts.node_lease_s)
+        if renewed_time_s > fence_time_s + self._timeouts.authority_timeout_s * (1 + MAX_CLOCK_DRIFT):
+            raise ViolationError(
+                "lease_bound", f"{machine.name} got {renewal} for {renewed_time_s=}, after {fence_time_s=}"
+            )
 
     def record_stop(self, execution: Execution) -> None:
         self._loop.log(execution.node, "stopped", execution, execution.exit_code, execution.signal_kind)

@@ -30,6 +30,7 @@ class LedgerChecker:
     ) -> None:
         self.owners: dict[GrantKey, str] = {}  # Every committed grant.
         self.grant_times_s: dict[GrantKey, float] = {}
+        self.fence_times_s: dict[GrantKey, float] = {}
         self.boot_ids: dict[GrantKey, str] = {}
         self.return_times_s: dict[GrantKey, float] = {}  # Of loans, in true time.
         # The earliest times that a committed revocation of the grant has stated, in true time.
@@ -121,6 +122,7 @@ class LedgerChecker:
             self.boot_ids[key] = record.boot_id
             self.grant_times_s.setdefault(key, self._loop.now_s)
         elif (revoked := self._latest_grants.get(record.name)) is not None:
+            self.fence_times_s.setdefault(revoked, self._loop.now_s)
             signal_times_s, kill_times_s = self.signal_times_s, self.kill_times_s
             signal_times_s[revoked] = min(signal_times_s[revoked], record.signal_time_s - cluster_offset_s)
             kill_times_s[revoked] = min(kill_times_s[revoked], record.kill_time_s - cluster_offset_s)
