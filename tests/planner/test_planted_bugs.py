@@ -9,8 +9,8 @@ from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import RefusedError
 from nodelease.protocol.node import NodeReport
 from nodelease.protocol.resources import Job, PilotResize
-from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.views import LedgerView
+from nodelease.simulation.direct_scheduler import DirectScheduler
 from tests.planner.driver import run_seed
 from tests.planner.traffic import FEATURES
 from tests.planting import wrap_method
@@ -20,7 +20,7 @@ MAX_SEED_COUNT = 1000
 
 def change_requests(change):
     def plant_bug(monkeypatch):
-        @wrap_method(monkeypatch, Scheduler)
+        @wrap_method(monkeypatch, DirectScheduler)
         def request_urgent(original, scheduler, spec, *arguments):
             return original(scheduler, replace(spec, **change(spec)), *arguments)
 
@@ -29,7 +29,7 @@ def change_requests(change):
 
 def change_policy(**fields):
     def plant_bug(monkeypatch):
-        @wrap_method(monkeypatch, Scheduler)
+        @wrap_method(monkeypatch, DirectScheduler)
         def __init__(original, scheduler, config, *arguments):
             original(scheduler, replace(config, policy=replace(config.policy, **fields)), *arguments)
 
@@ -38,7 +38,7 @@ def change_policy(**fields):
 
 def change_renewals(**fields):
     def plant_bug(monkeypatch):
-        @wrap_method(monkeypatch, Scheduler)
+        @wrap_method(monkeypatch, DirectScheduler)
         def handle_pilot_message(original, scheduler, process, message, now_s):
             original(
                 scheduler,
@@ -52,7 +52,7 @@ def change_renewals(**fields):
 
 def read_draining_as(state):
     def plant_bug(monkeypatch):
-        @wrap_method(monkeypatch, Scheduler)
+        @wrap_method(monkeypatch, DirectScheduler)
         def handle_agent_message(original, scheduler, name, message, now_s):
             if isinstance(message, NodeReport) and message.state == "draining":
                 message = replace(message, state=state)
@@ -62,20 +62,20 @@ def read_draining_as(state):
 
 
 def ignore_calls(method_name):
-    return lambda monkeypatch: monkeypatch.setattr(Scheduler, method_name, lambda *_: None)
+    return lambda monkeypatch: monkeypatch.setattr(DirectScheduler, method_name, lambda *_: None)
 
 
 def refuse_calls(method_name):
     def refuse_call(*_, **__):
         raise RefusedError("planted")
 
-    return lambda monkeypatch: monkeypatch.setattr(Scheduler, method_name, refuse_call)
+    return lambda monkeypatch: monkeypatch.setattr(DirectScheduler, method_name, refuse_call)
 
 
 def accept_proofs_late(monkeypatch):
     first_times_s = {}
 
-    @wrap_method(monkeypatch, Scheduler)
+    @wrap_method(monkeypatch, DirectScheduler)
     def handle_agent_message(original, scheduler, name, message, now_s):
         is_proof = isinstance(message, NodeReport) and message.state == "clean" and message.epoch > 1
         if is_proof and now_s < first_times_s.setdefault((scheduler, name, message.epoch), now_s) + 15:
@@ -86,11 +86,11 @@ def accept_proofs_late(monkeypatch):
 def preempt_jobs(monkeypatch):
     jobs = {}
 
-    @wrap_method(monkeypatch, Scheduler)
+    @wrap_method(monkeypatch, DirectScheduler)
     def submit_job(original, scheduler, *arguments, **options):
         jobs[scheduler] = original(scheduler, *arguments, **options)
 
-    @wrap_method(monkeypatch, Scheduler)
+    @wrap_method(monkeypatch, DirectScheduler)
     def request_urgent(original, scheduler, spec, principal, now_s):
         if scheduler in jobs:
             scheduler.cancel_run(jobs.pop(scheduler), now_s)
@@ -98,13 +98,13 @@ def preempt_jobs(monkeypatch):
 
 
 def ignore_minimums(monkeypatch):
-    @wrap_method(monkeypatch, Scheduler)
+    @wrap_method(monkeypatch, DirectScheduler)
     def submit_pilot(original, scheduler, spec, *arguments):
         original(scheduler, replace(spec, min_nodes=0), *arguments)
 
 
 def shrink_a_pilot_at_each_cancellation(monkeypatch):
-    @wrap_method(monkeypatch, Scheduler)
+    @wrap_method(monkeypatch, DirectScheduler)
     def cancel_run(original, scheduler, run, now_s):
         original(scheduler, run, now_s)
         scheduler.resize_pilot(
@@ -113,7 +113,7 @@ def shrink_a_pilot_at_each_cancellation(monkeypatch):
 
 
 def estimate_half_of_the_waste(monkeypatch):
-    @wrap_method(monkeypatch, Scheduler)
+    @wrap_method(monkeypatch, DirectScheduler)
     def estimate_urgent(original, *arguments):
         estimate = original(*arguments)
         return replace(estimate, estimated_waste_slot_s=estimate.estimated_waste_slot_s / 2)
