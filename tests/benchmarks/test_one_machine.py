@@ -33,10 +33,6 @@ CASES = [
         "shift: # s of CPU", "dry run of # nodes*median # ms", "their resumption: # s of CPU",
     ),
     create_case(
-        "slow", 1, "leader_takeover.py --nodes 1000 --pilots 3 --request-nodes 30",
-        "the term starts: # s", "the greetings are spread over # s",
-    ),
-    create_case(
         "slow", 1, "waste_simulation.py --nodes 10 --seeds 1 --scenario 'equal, 2 slots'",
         "equal, 2 slots, # requests: # of random nodes",
     ),

@@ -17,7 +17,7 @@ COMMAND = ["sh", "-c", "test ${#PADDING8} = 100000"]
 def test_large_commands_and_old_events_survive_a_restart_without_an_archive(
     start_cluster, patch_daemons, tmp_path
 ):
-    patch_daemons("import nodelease.scheduler.service.peers as peers; peers.COMMAND_BATCH_BYTES = 1")
+    patch_daemons("import nodelease.scheduler.agents.table as table; table.MAX_SLICE_BYTES = 1")
     cluster = start_cluster(NODE_COUNT, 1, replicas=1, policy={"history_event_count": 2})
     client = Client(cluster.client_config_path, timeout_s=60)
 

@@ -11,13 +11,12 @@ from nodelease.verify.waiting import wait_until
 # The leader sends no Grant to a node while a file has that node's name.
 GRANT_PATCH = """import sys
 if any(argument.startswith("scheduler") for argument in sys.orig_argv):
-    from nodelease.scheduler.service.peers import Peers
-    send_grants = Peers._send_grants
-    def send_unblocked_grants(self):
-        grants = self._unsent_grants
-        self._unsent_grants = [each for each in grants if each[0].peer.name not in os.listdir({path!r})]
-        send_grants(self)
-    Peers._send_grants = send_unblocked_grants
+    from nodelease.transport.connection import Connection
+    send = Connection.send
+    def send_unless_blocked(self, message, *arguments):
+        if type(message).__name__ != "Grant" or self.peer.name not in os.listdir({path!r}):
+            send(self, message, *arguments)
+    Connection.send = send_unless_blocked
 """
 DEADLINE_S = 6.0
 
