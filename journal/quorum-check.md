@@ -5,6 +5,9 @@
 An urgent request made three serial commits. The first was empty, and only showed that the store had a quorum: an intent that is sent
 into an outage can commit after its deadline, and the next leader then kills tasks for nobody.
 
+**The check no longer exists.** No task is fenced in the step that stores a request, because its nodes are asked first. So that
+commit shows the quorum, and the read only delayed a burst. The options below applied while the first step could kill.
+
 ## Options
 
 | Option | Verdict |

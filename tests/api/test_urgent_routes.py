@@ -37,29 +37,3 @@ def test_dry_run_after_an_election_waits_for_the_first_reports(monkeypatch):
     spec = UrgentSpec(id="scan", nodes=3, command=COMMAND, deadline_s=120, walltime_s=60)
     estimate = asyncio.run(routes._estimate_urgent(VirtualCall(cluster), spec, check_program=False))
     assert (estimate.is_feasible, estimate.secured_node_count) == (True, 3)
-
-
-def test_only_the_first_call_of_a_request_waits_for_the_quorum():
-    """A slow store would otherwise delay each poll, and so the answer."""
-    cluster, request_ages_s = Cluster(1), []
-
-    async def wait_for_quorum(request_age_s):
-        request_ages_s.append(request_age_s)
-
-    async def return_at_once(*_):
-        return True
-
-    call = VirtualCall(cluster)
-    call.replica = SimpleNamespace(
-        quorum_check=SimpleNamespace(wait_for_quorum=wait_for_quorum), store_client=None
-    )
-    call.leader = SimpleNamespace(
-        overload_refusals=SimpleNamespace(load_refusals=return_at_once, find_refusal=lambda *_: None),
-        urgent_intake=SimpleNamespace(wait_for_turn=return_at_once),
-        get_command_quota=lambda _: SimpleNamespace(charge_command=lambda *_: None),
-        wait_until=return_at_once,
-    )
-    spec = UrgentSpec(id="scan", nodes=1, command=COMMAND, deadline_s=120, walltime_s=60)
-    for _ in range(3):
-        asyncio.run(routes._request_urgent(call, spec, wait=0, check_program=False))
-    assert len(request_ages_s) == 1

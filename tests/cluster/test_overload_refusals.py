@@ -1,6 +1,7 @@
 """A request that overload keeps out of the ledger has a final answer like any other."""
 
 import asyncio
+import itertools
 import signal
 from unittest.mock import AsyncMock, Mock
 
@@ -9,18 +10,26 @@ import pytest
 from nodelease import Client
 from nodelease.scheduler.service import overload_refusals
 from nodelease.scheduler.service.overload_refusals import RETENTION_S, OverloadRefusals, Refusal
+from nodelease.scheduler.service.urgent_intake import Arrival
+from nodelease.verify.waiting import wait_until
 from tests.cluster.support import inject_fault
 from tests.cluster.test_gateways import find_leader
 
 
-def test_refusal_is_final_across_a_restart_of_the_leader(start_cluster, patch_daemons, tmp_path):
+@pytest.mark.parametrize("method_name", ["wait_for_turn", "announce_arrival"])
+def test_refusal_is_final_across_a_restart_of_the_leader(start_cluster, patch_daemons, tmp_path, method_name):
     flag_path, output_path = tmp_path / "is_overloaded", tmp_path / "output"
     patch_daemons(
         "import sys",
         "if 'nodelease.local.launcher' in sys.orig_argv:",
         "    from nodelease.scheduler.service.urgent_intake import UrgentIntake",
-        f"    async def wait_for_turn(*_): return not os.path.exists({str(flag_path)!r})",
-        "    UrgentIntake.wait_for_turn = wait_for_turn",
+        f"    def announce_arrival(*_): return not os.path.exists({str(flag_path)!r})",
+        "    async def wait_for_turn(*_): return announce_arrival()",
+        f"    UrgentIntake.{method_name} = {method_name}",
+        "    import getpass",
+        "    UrgentIntake.list_queued_users = lambda _: [getpass.getuser()]",
+        "    from nodelease.scheduler.api import frontend",
+        "    frontend.STATUS_LIFETIME_S = 3600",
     )
     cluster = start_cluster(1, 1, replicas=1)
     with Client(cluster.client_config_path, timeout_s=60) as client:
@@ -30,6 +39,8 @@ def test_refusal_is_final_across_a_restart_of_the_leader(start_cluster, patch_da
 
         assert request_urgent("early", ["true"]).status == "granted"
         flag_path.touch()
+        ids = (f"probe{index}" for index in itertools.count())  # Until the front end has the queued users.
+        wait_until(lambda: request_urgent(next(ids), ["true"]).status == "refused", 60, "the first refusal")
         refusal = request_urgent("scan")
         assert (refusal.status, refusal.secured_node_count) == ("refused", 0)
         assert "overloaded" in refusal.reason
@@ -54,7 +65,7 @@ def test_stored_refusals_are_bounded_and_expire(monkeypatch, now_s, expected_ids
     monkeypatch.setattr(overload_refusals, "MAX_KEY_COUNT", 2)
     stored_values = {}
     for index in range(7):
-        (refusals := start_term()).add_refusal(Refusal("alice", str(index), 1, 1.0, 0.0, index, 0.0))
+        (refusals := start_term()).add_refusal(Refusal(Arrival("alice", str(index), 1, 0, index), 0.0))
         puts, deleted_keys = refusals.take_changes(now_s if index == 6 else 0.0)
         stored_values = {key: value for key, value in stored_values.items() if key not in deleted_keys} | puts
     for term in (refusals, start_term()):

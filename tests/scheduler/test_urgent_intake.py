@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections import deque
+from collections import defaultdict, deque
 
 import pytest
 
@@ -45,18 +45,21 @@ class ModelLeader:
         if self.is_deposed:
             raise UnavailableError("deposed")
 
-    def send(self, user, count=1, *, node_count=10, priority=0, deadline_s=5.0):
-        async def submit(arrival, sent_at_s):
+    def submit(self, arrival):
+        async def wait_for_turn(sent_at_s):
             if await self.intake.wait_for_turn(arrival):
                 self.flights.append((arrival, sent_at_s))
                 self.entries.append((self.step, arrival))
             else:
                 self.refusal_delays_s.append(self.read_time_s() - sent_at_s)
 
-        now_s = self.read_time_s()
+        self.tasks.append(asyncio.create_task(wait_for_turn(self.read_time_s())))
+
+    def send(self, user, count=1, *, node_count=10, priority=0, deadline_s=5.0):
         for _ in range(count):
-            arrival = Arrival(user, str(next(self._ids)), node_count, priority, now_s + deadline_s)
-            self.tasks.append(asyncio.create_task(submit(arrival, now_s)))
+            self.submit(
+                Arrival(user, str(next(self._ids)), node_count, priority, self.read_time_s() + deadline_s)
+            )
 
     async def run_steps(self, count=1):
         for _ in range(count):
@@ -140,7 +143,10 @@ def test_tenfold_rate_keeps_the_peak_rate_in_time_and_refuses_the_rest_at_once(s
     assert len(latencies_s) >= 0.99 * 1000 * step_capacity
     assert max(latencies_s) < 4.0
     assert sum(arrival.user == "quiet" for _, arrival in leader.entries) >= 99
-    assert sum(delay_s == 0 for delay_s in leader.refusal_delays_s) > 0.85 * len(leader.refusal_delays_s)
+    assert sum(delay_s <= STEP_S * 5 for delay_s in leader.refusal_delays_s) > 0.85 * len(
+        leader.refusal_delays_s
+    )
+    assert sum(delay_s > 1.1 for delay_s in leader.refusal_delays_s) < 0.01 * len(leader.refusal_delays_s)
 
 
 def test_stuck_requests_leave_the_window_and_nothing_with_time_is_refused():
@@ -154,3 +160,23 @@ def test_stuck_requests_leave_the_window_and_nothing_with_time_is_refused():
     leader = run_scenario(scenario)
     assert (len(leader.entries), leader.refusal_delays_s) == (6, [])
     assert leader.entries[4][0] * STEP_S == pytest.approx(MAX_FLIGHT_S, abs=0.1)
+
+
+def test_announcements_count_as_waiters_so_that_the_screen_refuses_the_excess():
+    async def scenario(leader):
+        for step in range(500):
+            deadline_time_s = leader.read_time_s() + 5.0
+            for index in range(20):
+                arrival = Arrival("flood", f"{step}.{index}", 10, 0, deadline_time_s)
+                if leader.intake.announce_arrival(arrival):
+                    passed_arrivals[step + 3].append(arrival)
+            for arrival in passed_arrivals[step]:
+                leader.submit(arrival)
+            await leader.run_steps()
+            if step == 100:  # The rate is known.
+                leader.refusal_delays_s.clear()
+
+    passed_arrivals = defaultdict(list)
+    leader = run_scenario(scenario, step_capacity=2)
+    assert len(leader.latencies_s["flood"]) >= 0.99 * 2 * 497
+    assert len(leader.refusal_delays_s) < 0.02 * 20 * 400

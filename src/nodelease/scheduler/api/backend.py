@@ -4,6 +4,8 @@ from typing import Protocol
 
 from nodelease.protocol.message import Part
 from nodelease.protocol.resources import Principal
+from nodelease.scheduler.service.overload_refusals import Refusal
+from nodelease.scheduler.service.urgent_intake import Arrival
 
 
 class Target(Part, frozen=True):
@@ -34,6 +36,18 @@ class Answer(Part, frozen=True):
     term: int | None = None
 
 
+class LeaderStatus(Part, frozen=True):
+    clock_offset_s: float  # Cluster time minus `read_clock_s`, and never more.
+    clock_id: int
+    queued_users: list[str]  # Their urgent requests wait in `UrgentIntake`.
+
+
+class Screening(Part, frozen=True):
+    term: int
+    unix_offset_s: float
+    refusals: list[Refusal | None]  # For each arrival. One is final only after `Backend.wait_for_commit`.
+
+
 class Backend(Protocol):
     async def get_settings(self) -> tuple[bytes, str]:
         """Return the site's configuration as JSON, and the name of the replica."""
@@ -44,6 +58,11 @@ class Backend(Protocol):
 
     async def read_clock(self) -> Answer: ...
 
+    async def screen_arrivals(self, arrivals: list[Arrival]) -> Screening: ...
+
+    async def wait_for_commit(self, term: int) -> bool:
+        """Return whether the present state of `term` has become durable."""
+
     async def find_leader(self, other_than: str, wait_s: float) -> str | None:
         """Return the `host:port` of the leader that the replica knows, as soon as it is not `other_than`."""
 
@@ -51,5 +70,5 @@ class Backend(Protocol):
 
     async def save_revocation(self, digest: str, record: bytes) -> None: ...
 
-    async def report_status(self, abandoned_keys: list[int], is_short_of_cpu: bool) -> None:
-        """The clients of the calls with `abandoned_keys` have disconnected."""
+    async def report_status(self, abandoned_keys: list[int], is_short_of_cpu: bool) -> LeaderStatus | None:
+        """The clients of the calls with `abandoned_keys` have disconnected. A follower returns None."""

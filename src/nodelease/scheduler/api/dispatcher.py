@@ -12,13 +12,15 @@ from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S
 from nodelease.protocol.resources import ClockReading
 from nodelease.scheduler.api import routes
 from nodelease.scheduler.api.admission import AdmissionQueue
-from nodelease.scheduler.api.backend import Answer, ApiCall
+from nodelease.scheduler.api.backend import Answer, ApiCall, LeaderStatus, Screening
 from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.api.health import Health
 from nodelease.scheduler.api.metrics import Metrics
+from nodelease.scheduler.api.urgent_entry import screen_arrival
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.replica import Replica
 from nodelease.scheduler.service.revocations import RevocationWriter
+from nodelease.scheduler.service.urgent_intake import Arrival
 
 TERM_WAIT_S = 0.3  # A call waits this long at a replica that has won the election, for its term to start.
 ENCODED_ROW_COUNT = 1000  # A longer list is encoded in parts of this many rows.
@@ -39,10 +41,28 @@ class Dispatcher:
     async def get_settings(self) -> tuple[bytes, str]:
         return msgspec.json.encode(self._replica.config), self._replica.name
 
-    async def report_status(self, abandoned_keys: list[int], is_short_of_cpu: bool) -> None:
+    async def report_status(self, abandoned_keys: list[int], is_short_of_cpu: bool) -> LeaderStatus | None:
         self._connected_keys.difference_update(abandoned_keys)
         if is_short_of_cpu:  # The other replicas' test calls then stall, and a successor's would too.
             self._replica.leadership.decision.record_cpu_shortage(read_clock_s())
+        if (leader := self._replica.leader) is None or not leader.has_authority:
+            return None
+        offset_s = leader.clock.read_time_s() - read_clock_s()
+        return LeaderStatus(offset_s, leader.clock.clock_id, leader.urgent_intake.list_queued_users())
+
+    async def screen_arrivals(self, arrivals: list[Arrival]) -> Screening:
+        if isinstance(leader := await self._get_leader(), Answer):
+            raise UnavailableError("this replica is no longer the leader")
+        await leader.overload_refusals.load_refusals(self._replica.store_client)
+        refusals = [screen_arrival(leader, arrival) for arrival in arrivals]
+        return Screening(leader.scheduler.ledger.term, leader.create_view().unix_offset_s, refusals)
+
+    async def wait_for_commit(self, term: int) -> bool:
+        with contextlib.suppress(UnavailableError):
+            if (leader := self._replica.leader) and leader.scheduler.ledger.term == term:
+                await leader.wait_for_commit()
+                return True
+        return False
 
     def _get_leader_address(self) -> str | None:
         name = self._replica.election.leader_name
@@ -68,7 +88,6 @@ class Dispatcher:
     async def read_clock(self) -> Answer:
         if isinstance(leader := await self._get_leader(), Answer):
             return leader
-        self._replica.quorum_check.start_read()  # An urgent request follows.
         return Answer(msgspec.json.encode(ClockReading(leader.clock.read_time_s(), leader.clock.clock_id)))
 
     def _create_call(self, call: ApiCall, leader: Leader) -> Call:

@@ -6,6 +6,7 @@ It runs in an API process, or on a small site in the replica. Either way it reac
 import contextlib
 import functools
 import itertools
+import math
 import os
 import socket
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -28,21 +29,27 @@ from nodelease.api.endpoints import (
 from nodelease.api.server import create_api_context, create_runner
 from nodelease.config import SiteConfig
 from nodelease.protocol.batches import BATCH_PATH, URGENT_PATH
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
-from nodelease.protocol.resources import ClockReading, LeaderAddress
+from nodelease.protocol.resources import ClockReading, LeaderAddress, UrgentSpec
 from nodelease.scheduler.api import routes
 from nodelease.scheduler.api.admission import AdmissionQueue, LightCallAdmission
-from nodelease.scheduler.api.backend import Answer, ApiCall, Backend, Target
+from nodelease.scheduler.api.backend import Answer, ApiCall, Backend, LeaderStatus, Target
 from nodelease.scheduler.api.batch_route import serve_batch
 from nodelease.scheduler.api.dashboard_routes import DashboardRoutes
 from nodelease.scheduler.api.leader_relay import LeaderRelay
+from nodelease.scheduler.api.overload_screen import OverloadScreen
 from nodelease.scheduler.api.rpc import RpcClient
+from nodelease.scheduler.api.urgent_entry import create_arrival
 from nodelease.scheduler.service.cpu_load import measure_load
 from nodelease.transport.paced_listener import CLIENT_PRIORITY, accept_connections
 from nodelease.transport.tls import Identity
 from nodelease.transport.tls_layer import HandshakePool
 
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+STATUS_LIFETIME_S = 1.0
+
+_URGENT_ROUTE = f"POST {URGENT_PATH}"
 
 
 class Frontend:
@@ -52,6 +59,9 @@ class Frontend:
         self._keys = itertools.count(os.getpid() << 40)
         self._open_requests: dict[int, web.Request] = {}  # By key, until their clients disconnect.
         self._is_accepting = False
+        self._screen = OverloadScreen(backend)
+        self._status: LeaderStatus | None = None
+        self._status_expiry_s = -math.inf
 
     @classmethod
     @contextlib.asynccontextmanager
@@ -82,7 +92,7 @@ class Frontend:
 
     def _list_routes(self) -> list[web.AbstractRouteDef]:
         endpoints = routes.list_endpoints(self._serve_operation)
-        [urgent_endpoint] = (endpoint for endpoint in endpoints if endpoint.name == f"POST {URGENT_PATH}")
+        [urgent_endpoint] = (endpoint for endpoint in endpoints if endpoint.name == _URGENT_ROUTE)
         return [
             *endpoints,
             web.post(BATCH_PATH, functools.partial(serve_batch, urgent_endpoint, self._send_call)),
@@ -109,7 +119,12 @@ class Frontend:
             keys = [key for key, request in self._open_requests.items() if request.transport is None]
             for key in keys:
                 del self._open_requests[key]
-            await self._backend.report_status(keys, load.is_short_of_cpu)
+            expiry_s = read_clock_s() + STATUS_LIFETIME_S
+            self._status = await self._backend.report_status(keys, load.is_short_of_cpu)
+            self._status_expiry_s = expiry_s
+
+    def _get_status(self) -> LeaderStatus | None:
+        return self._status if read_clock_s() < self._status_expiry_s else None
 
     @web.middleware
     async def _close_leftover_connection(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -127,7 +142,7 @@ class Frontend:
             if request.transport is None:
                 raise UnavailableError("the client disconnected while its call was waiting")
             call = await self._admission.run_call(self._parse_call(endpoint, request))
-        return await self._forward_call(self._backend.serve_call, call, request)
+        return await self._forward_call(self._serve_call, call, request)
 
     async def _parse_call(self, endpoint: Endpoint, request: web.Request) -> ApiCall:
         arguments = await endpoint.parse_arguments(request)
@@ -140,6 +155,15 @@ class Frontend:
         self, request: web.Request, endpoint: Endpoint, target: Target, body: bytes
     ) -> Answer:
         call = ApiCall(next(self._keys), endpoint.name, get_principal(request), target, body)
+        return await self._serve_call(call)
+
+    async def _serve_call(self, call: ApiCall) -> Answer:
+        status, user = self._get_status(), call.principal.user
+        if status and user in status.queued_users and call.route == _URGENT_ROUTE:
+            spec = msgspec.json.decode(call.body, type=UrgentSpec)
+            arrival = create_arrival(user, spec, read_clock_s() + status.clock_offset_s)
+            if refusal := await self._screen.find_refusal(arrival):
+                return Answer(msgspec.json.encode(refusal))
         return await self._backend.serve_call(call)
 
     async def _forward_call(
@@ -158,6 +182,8 @@ class Frontend:
         return await self._forward_call(self._backend.locate_pilot, call, request)
 
     async def _read_clock(self, request: web.Request) -> ClockReading:
+        if status := self._get_status():  # A step of the leader then does not delay the reading.
+            return ClockReading(read_clock_s() + status.clock_offset_s, status.clock_id)
         answer = _require_content(await self._backend.read_clock(), request)
         return msgspec.json.decode(answer.content, type=ClockReading)
 

@@ -299,9 +299,9 @@ async def _request_urgent(
     clock_id: Index | None = None,
     check_program: bool = True,
 ) -> resources.UrgentRequest:
-    if (sent_time_s := body.sent_cluster_time_s) is None:
-        body = replace(body, sent_cluster_time_s=(sent_time_s := call.now_s))
-    if refusal := await wait_for_entry(call, body, sent_time_s):
+    if body.sent_cluster_time_s is None:
+        body = replace(body, sent_cluster_time_s=call.now_s)
+    if refusal := await wait_for_entry(call, body):
         return refusal
     _admit_run(call, body)
     run = call.scheduler.request_urgent(

@@ -4,6 +4,7 @@ from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.resources import UrgentRequest, UrgentSpec
 from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.owners.run_history import find_user_run
+from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.overload_refusals import Refusal
 from nodelease.scheduler.service.urgent_intake import Arrival
 
@@ -13,29 +14,35 @@ REASON = (
 )
 
 
-async def wait_for_entry(call: Call, spec: UrgentSpec, sent_time_s: float) -> UrgentRequest | None:
+def create_arrival(user: str, spec: UrgentSpec, now_s: float) -> Arrival:
+    sent_time_s = now_s if spec.sent_cluster_time_s is None else min(spec.sent_cluster_time_s, now_s)
+    run_id, deadline_time_s = validate_name("id", spec.id), sent_time_s + spec.deadline_s
+    return Arrival(user, run_id, spec.nodes, spec.priority, deadline_time_s, sent_time_s, spec.walltime_s)
+
+
+def _is_known(leader: Leader, arrival: Arrival) -> bool:
+    """Another copy of a call can be decided whenever this one waits."""
+    run = find_user_run(leader.scheduler.ledger, "urgent", arrival.id, arrival.user)
+    return run is not None or leader.overload_refusals.find_refusal(arrival.user, arrival.id) is not None
+
+
+async def wait_for_entry(call: Call, spec: UrgentSpec) -> UrgentRequest | None:
     """Return the refusal, or None if the caller submits `spec` before it next suspends."""
-    leader, user, refusals = call.leader, call.principal.user, call.leader.overload_refusals
+    leader, refusals = call.leader, call.leader.overload_refusals
+    arrival = create_arrival(call.principal.user, spec, call.now_s)
+    await refusals.load_refusals(call.replica.store_client)
+    is_admitted = _is_known(leader, arrival) or await leader.urgent_intake.wait_for_turn(arrival)
+    if not is_admitted and not _is_known(leader, arrival):
+        refusals.add_refusal(Refusal(arrival, call.now_s))
+    refusal = refusals.find_refusal(arrival.user, arrival.id)
+    return None if refusal is None else build_refusal_answer(refusal, call.view.unix_offset_s)
 
-    def is_known() -> bool:
-        """Another copy of the call can be decided whenever this one waits."""
-        run = find_user_run(call.scheduler.ledger, "urgent", spec.id, user)
-        return run is not None or refusals.find_refusal(user, spec.id) is not None
 
-    if not is_known():
-        await refusals.load_refusals(call.replica.store_client)
-        await call.replica.quorum_check.wait_for_quorum(call.now_s - sent_time_s)
-    if not is_known():
-        submit_time_s = min(sent_time_s, call.now_s)
-        deadline_time_s = submit_time_s + spec.deadline_s
-        arrival = Arrival(user, validate_name("id", spec.id), spec.nodes, spec.priority, deadline_time_s)
-        if not await leader.urgent_intake.wait_for_turn(arrival) and not is_known():
-            refusals.add_refusal(
-                Refusal(
-                    user, spec.id, spec.nodes, spec.walltime_s, submit_time_s, deadline_time_s, call.now_s
-                )
-            )
-    return _build_answer(call, refusals.find_refusal(user, spec.id))
+def screen_arrival(leader: Leader, arrival: Arrival) -> Refusal | None:
+    """Refuse `arrival` now if `wait_for_entry` would do so at once. The refusals are loaded."""
+    if not _is_known(leader, arrival) and not leader.urgent_intake.announce_arrival(arrival):
+        leader.overload_refusals.add_refusal(Refusal(arrival, leader.read_time_s()))
+    return leader.overload_refusals.find_refusal(arrival.user, arrival.id)
 
 
 async def find_overload_refusal(call: Call) -> UrgentRequest | None:
@@ -45,28 +52,27 @@ async def find_overload_refusal(call: Call) -> UrgentRequest | None:
     if not call.is_visible(user) or find_user_run(call.scheduler.ledger, "urgent", run_id, user):
         return None
     await refusals.load_refusals(call.replica.store_client)
-    return _build_answer(call, refusals.find_refusal(user, run_id))
+    refusal = refusals.find_refusal(user, run_id)
+    return None if refusal is None else build_refusal_answer(refusal, call.view.unix_offset_s)
 
 
-def _build_answer(call: Call, refusal: Refusal | None) -> UrgentRequest | None:
-    if refusal is None:
-        return None
-    offset_s = call.view.unix_offset_s
+def build_refusal_answer(refusal: Refusal, unix_offset_s: float) -> UrgentRequest:
+    arrival = refusal.arrival
     return UrgentRequest(
-        id=refusal.id,
-        user=refusal.user,
+        id=arrival.id,
+        user=arrival.user,
         state="refused",
         status="refused",
-        requested_node_count=refusal.node_count,
+        requested_node_count=arrival.node_count,
         secured_node_count=0,
         nodes=[],
         argv=(),
-        walltime_s=refusal.walltime_s,
+        walltime_s=arrival.walltime_s,
         reason=REASON,
-        submit_time=max(0.0, round(refusal.submit_time_s + offset_s, 3)),
-        deadline_time=max(0.0, round(refusal.deadline_time_s + offset_s, 3)),
+        submit_time=max(0.0, round(arrival.sent_time_s + unix_offset_s, 3)),
+        deadline_time=max(0.0, round(arrival.deadline_time_s + unix_offset_s, 3)),
         start_time=None,
-        end_time=round(refusal.end_time_s + offset_s, 3),
+        end_time=round(refusal.end_time_s + unix_offset_s, 3),
         ranks=[],
         is_loss_complete=True,
     )

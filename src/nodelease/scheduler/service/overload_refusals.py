@@ -1,7 +1,7 @@
 """The urgent requests that `UrgentIntake` has refused. They stay out of the ledger and its events.
 
-A run would cost the leader a tenth of a grant, which at ten times its capacity halves the grants. These
-refusals are final too: each is in the commit that precedes its answer.
+At ten times the leader's capacity, a refusal may cost only a hundredth of a grant. A run would cost more.
+These refusals are final too: each is in the commit that precedes its answer.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ from collections.abc import Iterable
 import msgspec
 
 from nodelease.protocol.message import Part
+from nodelease.scheduler.service.urgent_intake import Arrival
 from nodelease.store.client import StoreClient
 
 REFUSAL_PREFIX = "overload-refusals/"
@@ -24,12 +25,7 @@ _logger = logging.getLogger(__name__)
 
 
 class Refusal(Part, frozen=True):
-    user: str
-    id: str
-    node_count: int
-    walltime_s: float
-    submit_time_s: float
-    deadline_time_s: float
+    arrival: Arrival
     end_time_s: float
 
 
@@ -66,7 +62,7 @@ class OverloadRefusals:
                 self._is_loaded = True
 
     def _index_refusals(self, refusals: Iterable[Refusal]) -> None:
-        self._refusals.update(((refusal.user, refusal.id), refusal) for refusal in refusals)
+        self._refusals.update((refusal.arrival.key, refusal) for refusal in refusals)
 
     def find_refusal(self, user: str, run_id: str) -> Refusal | None:
         return self._refusals.get((user, run_id))
@@ -74,18 +70,17 @@ class OverloadRefusals:
     def is_recent(self, now_s: float) -> bool:
         return bool(self._pages) and now_s < self._pages[-1].refusals[-1].end_time_s + WARNING_PERIOD_S
 
-    def add_refusal(self, refusal: Refusal) -> Refusal:
+    def add_refusal(self, refusal: Refusal) -> None:
         if not self.is_recent(refusal.end_time_s):
-            _logger.warning("overloaded: refusing urgent requests, first of user %r", refusal.user)
+            _logger.warning("overloaded: refusing urgent requests, first of user %r", refusal.arrival.user)
         pages = self._pages
         if not pages or len(pages[-1].refusals) >= REFUSALS_PER_KEY:
             pages.append(_Page(pages[-1].number + 1 if pages else 0))
         page = self._changed_pages[pages[-1].key] = pages[-1]
         page.refusals.append(refusal)
-        page.expiry_time_s = max(page.expiry_time_s, refusal.deadline_time_s + RETENTION_S)
+        page.expiry_time_s = max(page.expiry_time_s, refusal.arrival.deadline_time_s + RETENTION_S)
         self._index_refusals([refusal])
         self.added_count += 1
-        return refusal
 
     def take_changes(self, now_s: float) -> tuple[dict[str, bytes], list[str]]:
         """Return the puts and the deleted keys for the next commit."""
@@ -94,6 +89,6 @@ class OverloadRefusals:
             deleted_keys.append((page := pages.popleft()).key)
             self._changed_pages.pop(page.key, None)
             for refusal in page.refusals:
-                del self._refusals[refusal.user, refusal.id]
+                del self._refusals[refusal.arrival.key]
         changed_pages, self._changed_pages = self._changed_pages, {}
         return {key: msgspec.msgpack.encode(page) for key, page in changed_pages.items()}, deleted_keys

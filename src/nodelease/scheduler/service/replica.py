@@ -21,9 +21,8 @@ from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.leadership_monitor import LeadershipMonitor
 from nodelease.scheduler.service.liveness.monitor import ReplicaHeartbeat, ReplicaMonitor
 from nodelease.scheduler.service.peers import Peers
-from nodelease.scheduler.service.quorum_check import QuorumCheck
 from nodelease.store.client import StoreClient
-from nodelease.store.election import LEADER_KEY, Election, Leadership
+from nodelease.store.election import Election, Leadership
 from nodelease.store.maintenance import run_maintenance
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import MAX_BACKOFF_S, is_connection_refused
@@ -62,7 +61,6 @@ class Replica:
         )
         self.leader: Leader | None = None  # Set while this replica leads.
         self.store_client = client
-        self.quorum_check = QuorumCheck(lambda: client.get_entry(LEADER_KEY))
         self.leadership = LeadershipMonitor(config, name, self.peers, client, self.handshakes, self._can_lead)
         self.disks = DiskMonitor(config, name, client)
         self.log_reads = FileCallPool(LOG_READ_THREAD_COUNT)

@@ -10,10 +10,11 @@ import asyncio
 import bisect
 import itertools
 import math
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from typing import NamedTuple, Protocol
 
 from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.message import Part
 
 # A request's weight is its nodes and this many more, which cost the leader as much as the request itself.
 REQUEST_WEIGHT = 10
@@ -27,6 +28,7 @@ MAX_WAITING_COUNT = 10_000  # Of one user.
 MAX_DELAY_FRACTION = 0.6  # Of the time that a request has on arrival, for its wait and its expected flight.
 MIN_RATE_PERIOD_S, MAX_RATE_PERIOD_S = 1.0, 5.0
 IDLE_INTERVAL_S = 0.01
+ANNOUNCEMENT_LIFETIME_S = 1.0
 
 
 class IntakeSource(Protocol):
@@ -44,21 +46,33 @@ class IntakeSource(Protocol):
         """Raise `UnavailableError` at the end of the term."""
 
 
-class Arrival(NamedTuple):
+class Arrival(Part, frozen=True):
+    """It is stored in a `Refusal`."""
+
     user: str
     id: str
     node_count: int
     priority: int
     deadline_time_s: float
+    sent_time_s: float = 0.0
+    walltime_s: float = 0.0
+
+    @property
+    def key(self) -> tuple[str, str]:
+        return self.user, self.id
 
     @property
     def weight(self) -> int:
         return min(REQUEST_WEIGHT + self.node_count, MAX_WEIGHT)
 
 
-class _Waiter(NamedTuple):
+class _Rank(NamedTuple):
     negative_priority: int
     due_time_s: float  # Its flight should end by then.
+
+
+class _Waiter(NamedTuple):
+    rank: _Rank
     sequence: int
     arrival: Arrival
     turn: asyncio.Future[bool]
@@ -70,10 +84,15 @@ class _Flight(NamedTuple):
     time_s: float
 
 
+def _compute_rank(arrival: Arrival, now_s: float) -> _Rank:
+    return _Rank(-arrival.priority, now_s + MAX_DELAY_FRACTION * (arrival.deadline_time_s - now_s))
+
+
 class UrgentIntake:
     def __init__(self, source: IntakeSource) -> None:
         self._source = source
         self._queues: dict[str, list[_Waiter]] = {}  # By user. Each is sorted, and not empty.
+        self._announced_times_s: defaultdict[str, dict[str, float]] = defaultdict(dict)  # By user and id.
         self._flights: list[_Flight] = []
         self._weights: Counter[str] = Counter()  # Of `_flights`, by user.
         self._step = -1  # The latest that has updated `_flights` and `_entry_budget`.
@@ -85,39 +104,50 @@ class UrgentIntake:
         self._sequence = itertools.count()
         self._task: asyncio.Task[None] | None = None
 
+    def list_queued_users(self) -> list[str]:
+        return list(self._queues)
+
     async def wait_for_turn(self, arrival: Arrival) -> bool:
         """Return False for a refusal. Otherwise the caller submits its request before it next suspends."""
         self._update_flights()
+        self._announced_times_s[arrival.user].pop(arrival.id, None)
         is_quiet = arrival.user not in self._weights and arrival.user not in self._queues
         if is_quiet or (not self._queues and self._has_space()):
             self._start_flight(arrival)
             return True
-        now_s, turn = self._source.read_time_s(), asyncio.get_running_loop().create_future()
-        due_time_s = now_s + MAX_DELAY_FRACTION * (arrival.deadline_time_s - now_s)
-        waiter = _Waiter(-arrival.priority, due_time_s, next(self._sequence), arrival, turn)
-        if len(self._queues.get(arrival.user, ())) >= MAX_WAITING_COUNT:
+        rank = _compute_rank(arrival, now_s := self._source.read_time_s())
+        if not self._can_wait(arrival.user, rank, now_s):
             return False
-        if self._is_late(waiter, now_s, self._count_waiters_ahead(waiter)):
-            return False
+        waiter = _Waiter(rank, next(self._sequence), arrival, asyncio.get_running_loop().create_future())
         bisect.insort(self._queues.setdefault(arrival.user, []), waiter)
         self._task = self._task or asyncio.create_task(self._give_turns())
-        return bool(await turn)
+        return await waiter.turn
 
-    def _count_waiters_ahead(self, waiter: _Waiter) -> int:
-        def count_from_priority(queue: list[_Waiter], negative_priority: int) -> int:
-            return bisect.bisect_left(queue, (negative_priority,))
+    def announce_arrival(self, arrival: Arrival) -> bool:
+        """Return False for a refusal. Otherwise `wait_for_turn` follows, and later announcements count it."""
+        if arrival.user not in self._queues:
+            return True
+        now_s, times_s = self._source.read_time_s(), self._announced_times_s[arrival.user]
+        while times_s and times_s[oldest_id := next(iter(times_s))] < now_s - ANNOUNCEMENT_LIFETIME_S:
+            del times_s[oldest_id]
+        if can_wait := self._can_wait(arrival.user, _compute_rank(arrival, now_s), now_s, len(times_s)):
+            times_s.setdefault(arrival.id, now_s)
+        return can_wait
 
-        own_queue, priority = self._queues.get(waiter.arrival.user, []), waiter.negative_priority
-        turn_count = bisect.bisect_left(own_queue, waiter) - count_from_priority(own_queue, priority)
-        return sum(
-            min(count_from_priority(queue, priority) + turn_count, count_from_priority(queue, priority + 1))
+    def _can_wait(self, user: str, rank: _Rank, now_s: float, announced_count: int = 0) -> bool:
+        """Users of one priority alternate. A flight lasts as long as the whole window needs to drain."""
+
+        def find_index(queue: list[_Waiter], negative_priority: int) -> int:
+            return bisect.bisect_left(queue, ((negative_priority,),))
+
+        own_queue, priority = self._queues.get(user, []), rank.negative_priority
+        turn_count = bisect.bisect_left(own_queue, (rank,)) - find_index(own_queue, priority)
+        ahead_count = announced_count + sum(
+            min(find_index(queue, priority) + turn_count, find_index(queue, priority + 1))
             for queue in self._queues.values()
         )
-
-    def _is_late(self, waiter: _Waiter, now_s: float, ahead_count: int = 0) -> bool:
-        """A flight lasts as long as the whole window needs to drain."""
-        weight = ahead_count * self._mean_weight + self._weights.total()
-        return now_s + weight / self._weight_rate > waiter.due_time_s
+        delay_s = (ahead_count * self._mean_weight + self._weights.total()) / self._weight_rate
+        return now_s + delay_s <= rank.due_time_s and len(own_queue) <= MAX_WAITING_COUNT
 
     def _has_space(self) -> bool:
         return self._entry_budget > 0 and self._weights.total() < WINDOW_WEIGHT
@@ -158,14 +188,16 @@ class UrgentIntake:
             self._mean_weight = weight / len(entries) if entries else self._mean_weight
 
     def _refuse_late_waiters(self, now_s: float) -> None:
-        """Each priority of a queue begins with its earliest waiter."""
+        """Check the last waiter of each queue, and the first of each of its priorities."""
         for user, queue in list(self._queues.items()):
+            while queue and not self._can_wait(user, queue[-1].rank, now_s):
+                self._end_wait(user, -1, is_admitted=False)
             index = 0
             while index < len(queue):
-                if self._is_late(queue[index], now_s):
-                    self._end_wait(user, index, is_admitted=False)
+                if self._can_wait(user, rank := queue[index].rank, now_s):
+                    index = bisect.bisect_left(queue, ((rank.negative_priority + 1,),))
                 else:
-                    index = bisect.bisect_left(queue, (queue[index].negative_priority + 1,))
+                    self._end_wait(user, index, is_admitted=False)
 
     def _end_wait(self, user: str, index: int, *, is_admitted: bool) -> None:
         waiter = self._queues[user].pop(index)
@@ -179,9 +211,7 @@ class UrgentIntake:
     def _admit_waiters(self) -> None:
         while self._queues and self._has_space():
             heads = (queue[0] for queue in self._queues.values())
-            head = min(
-                heads, key=lambda w: (w.negative_priority, self._weights[w.arrival.user], w.due_time_s)
-            )
+            head = min(heads, key=lambda w: (w.rank.negative_priority, self._weights[w.arrival.user], w.rank))
             self._end_wait(head.arrival.user, 0, is_admitted=True)
 
     async def _give_turns(self) -> None:
