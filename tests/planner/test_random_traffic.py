@@ -83,6 +83,8 @@ REGRESSION_SEEDS = {
     "job_ends_within_the_grace_of_later_plans": 21000202,
     "growth_beside_a_distant_head": 21000993,
     "spare_node_empties_before_the_substitute": 21001102,
+    "spare_victim_answers_at_the_commit": 22001260,
+    "growth_outlasts_two_failovers": 21004263,
 }
 
 

@@ -4,13 +4,14 @@ from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 
 from nodelease.config import Policy
-from nodelease.protocol.allocation import Accept
+from nodelease.protocol.allocation import Accept, Release
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.resources import PilotSpec
 from nodelease.scheduler import planner
 from nodelease.scheduler.planning.backfill import QueuePlanner
 from tests.hypothesis_settings import UNTIMED_SETTINGS
 from tests.scheduler.harness import Cluster
+from tests.scheduler.test_backfill import GPU_LABELS, create_labelled_cluster
 
 
 def create_waiting_cluster(
@@ -284,3 +285,19 @@ def test_loan_is_short_and_is_extended_while_the_job_waits():
     cluster.finish_run(cluster.blocker)
     cluster.advance_time(91)
     assert cluster.get_run(cluster.big_job).start_time is not None
+
+
+def test_donor_at_its_maximum_gets_an_idle_node_while_its_victim_empties():
+    cluster = create_labelled_cluster(4, ["n00"])
+    pilot = cluster.start_pilot("b", 1, demand=0, labels=GPU_LABELS)
+    job_id = cluster.submit_job(1, 1000)
+    cluster.start_pilot("a", 1, max_nodes=3)
+    cluster.send_as_pilot("b", Release({"n00": pilot.nodes["n00"].state.epoch}, "idle"))
+    cluster.advance_time(1)
+    cluster.finish_run(job_id)
+    cluster.advance_time(100)
+    assert "n00" in cluster.list_nodes_of("pilot:a")
+    cluster.agents["n00"].has_unkillable_process, cluster.demands["b"] = True, 1
+    cluster.publish_costs("b", {})
+    cluster.advance_time(3)
+    assert cluster.list_nodes_of("pilot:a") == ["n01", "n02", "n03"]

@@ -295,7 +295,10 @@ def reclaim_confirmed_victims(ledger: Ledger) -> bool:
     handoffs = [
         (handoff, handoff.assignment)
         for handoff in ledger.handoffs.values()
-        if handoff.deferred_victims and not handoff.new_nodes and handoff.cutoff_time_s < math.inf
+        if handoff.deferred_victims
+        and not handoff.new_nodes
+        and handoff.cutoff_time_s < math.inf
+        and not handoff.is_complete  # Its commit needs no spare node.
     ]
     for handoff, assignment in handoffs:
         has_late_signal = any(

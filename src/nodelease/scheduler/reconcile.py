@@ -194,8 +194,8 @@ def reclaim_victims(
         fence_pilot_node(ledger, pilot, node, max(kill_time_s, now_s))
         if demand.kind in HANDOFF_KINDS:  # The agent answers the nonce of its Revoke.
             handoff.await_report(node, ledger.step, now_s)
-    if due_victims and demand.kind == "drain":  # Their pilots can have other nodes before these are empty.
-        ledger.timers.set("plan_after_drain", now_s, ledger.request_plan)
+    if due_victims and demand.kind not in HANDOFF_KINDS:  # Their pilots can have other nodes at once.
+        ledger.timers.set("plan_after_fence", now_s, ledger.request_plan)
 
 
 def _count_victims(

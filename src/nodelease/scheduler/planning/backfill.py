@@ -4,7 +4,7 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
-from nodelease.scheduler.entities import Node
+from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Reclaiming, Revoked
 from nodelease.scheduler.planning.bookings import Booking, distribute_nodes
@@ -47,16 +47,22 @@ class QueuePlanner:
         start_time_s = max(assignment.start_time_s, self._now_s)
         end_time_s = self.timelines.get_end_time(demand, max(assignment.ready_time_s, start_time_s))
         counts: dict[float, Counter[Pool]] = defaultdict(Counter)
+        groups: dict[tuple[int, str | None, Pilot | None], list[Node]] = defaultdict(list)
+        kinds = ledger.availability.kinds
         for node in assignment.kill_times_s:
-            pool, pilot = self._claims.get_pool(node), ledger.pilots.get(node.preferred_pilot or "")
-            if pilot := pilot or ledger.get_reclaimable_pilot(node):
-                surplus = self._surplus_counts[pilot] if node.preferred_pilot is None else Counter()
-                if surplus_pool := pool if surplus[pool] else next(iter(+surplus), None):
-                    surplus[surplus_pool] -= 1
-                    pool, pilot = surplus_pool, None
-            counts[max(start_time_s, pilot.end_time_s) if pilot else start_time_s][pool] += 1
+            groups[id(kinds[node]), node.preferred_pilot, ledger.get_reclaimable_pilot(node)].append(node)
+        for (_, preferred_name, owner), nodes in groups.items():
+            pool, count = self._claims.get_pool(nodes[0]), len(nodes)
+            if owner and preferred_name is None:  # A pilot loses its surplus first, in whichever pool.
+                surplus_counts = Counter(distribute_nodes(self._surplus_counts[owner], count, {pool: count}))
+                self._surplus_counts[owner] -= surplus_counts
+                counts[start_time_s] += surplus_counts
+                count -= surplus_counts.total()
+            if count:
+                pilot = ledger.pilots.get(preferred_name or "") or owner
+                counts[max(start_time_s, pilot.end_time_s) if pilot else start_time_s][pool] += count
         for time_s, pool_counts in counts.items():
-            if time_s < end_time_s:
+            if time_s < end_time_s and pool_counts:
                 supply.add_booking(Booking(demand, time_s, end_time_s, dict(pool_counts)))
 
     def plan_entries(self, entries: list[Demand]) -> None:
