@@ -1,4 +1,4 @@
-"""The memory and CPU time of one idle agent with its keepers and inits, free, under a pilot and after work.
+"""The memory and CPU time of one idle agent with its child processes, free, under a pilot and after work.
 
 The agent is started by `nodelease agent run`, as on a site. Its proportional set size (PSS) depends on which
 other processes map the same libraries. "Alone" is the PSS if none does: each resident file page counts once,

@@ -14,7 +14,7 @@ from nodelease.verify.evidence import Evidence, Execution
 from nodelease.verify.history import UrgentCall
 from nodelease.verify.metrics import compute_percentile
 
-NODE_KINDS = ("agent", "init", "helpers")
+NODE_KINDS = ("agent", "supervisor", "helpers")
 PHASES = {
     "planned": "planned_s",
     "victims dead": "dead_s",

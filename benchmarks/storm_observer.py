@@ -80,7 +80,7 @@ def open_threads(kind: str, pid: int) -> Iterator[Thread]:
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # It has exited.
         if kind == "child":
             with open(f"/proc/{pid}/comm") as file:
-                kind = "init" if file.read() == "nodelease-init\n" else "helpers"
+                kind = "supervisor" if file.read() == "nodelease-super\n" else "helpers"
         for thread_id in os.listdir(f"/proc/{pid}/task"):
             path = f"/proc/{pid}/task/{thread_id}/schedstat"
             descriptor = os.open(path, os.O_RDONLY)

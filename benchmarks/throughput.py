@@ -116,7 +116,7 @@ def measure_idle_times(executions: list[Execution], slots: int) -> list[float]:
 
 
 def read_cpu_times(pids_by_role: dict[str, list[int]]) -> Counter[str]:
-    """Return the CPU seconds of each role. A node's are split among its agent, its inits and its tasks."""
+    """Return the CPU seconds of each role. A node's are split among its agent, supervisor and tasks."""
     ticks: Counter[str] = Counter()
 
     def add_process(role: str, pid: int) -> None:
@@ -126,8 +126,8 @@ def read_cpu_times(pids_by_role: dict[str, list[int]]) -> Counter[str]:
         except OSError:
             return
         user, system, children_user, children_system = map(int, fields.split()[11:15])
-        if name == "nodelease-init":
-            ticks.update(init=user + system, tasks=children_user + children_system)
+        if name == "nodelease-super":
+            ticks.update(supervisor=user + system, tasks=children_user + children_system)
             return
         ticks[role] += user + system
         for child in children:

@@ -2,19 +2,21 @@
 
 import contextlib
 import ctypes
+import functools
 import os
 import signal
 import socket
 import stat
 import struct
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 CAP_DAC_OVERRIDE = 1
 CAP_KILL = 5
 CAP_SYS_ADMIN = 21
 CAP_SYS_RESOURCE = 24
+CLONE_FS = 0x00000200
 CLONE_NEWNS = 0x00020000
 CLONE_NEWUTS = 0x04000000
 CLONE_NEWIPC = 0x08000000
@@ -25,18 +27,21 @@ STAT_FLAGS = 6  # An index into the result of `read_process_stat`.
 PF_FORKNOEXEC = 0x40
 PR_SET_PDEATHSIG = 1
 PR_SET_DUMPABLE = 4
-PR_SET_KEEPCAPS = 8
 PR_SET_NAME = 15
-PR_SET_SECCOMP = 22
 PR_SET_CHILD_SUBREAPER = 36
-SECCOMP_MODE_STRICT = 1
+PROC_MOUNT_FLAGS = 0xE  # MS_NOSUID, MS_NODEV and MS_NOEXEC.
 
 # The same on x86, Arm, POWER and RISC-V.
 _SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN, _SYS_PIDFD_GETFD = 424, 434, 438
 _CAPABILITY_HEADER = (ctypes.c_uint32 * 2)(0x20080522, 0)  # Version 3, and the calling thread.
 _CapabilitySets = ctypes.c_uint32 * 6  # Effective, permitted and inheritable: the low words, then the high.
-_SYS_KEYCTL = {"x86_64": 250, "aarch64": 219, "riscv64": 219, "ppc64le": 271, "ppc64": 271, "s390x": 280}
-_SYS_SETGROUPS = {"x86_64": 116, "aarch64": 159, "riscv64": 159, "ppc64le": 81, "ppc64": 81, "s390x": 206}
+_SYSTEM_CALL_NAMES = ("keyctl", "setgroups", "setresgid", "setresuid")
+_SYSTEM_CALL_NUMBERS = {
+    "x86_64": (250, 116, 119, 117),
+    **dict.fromkeys(("aarch64", "riscv64"), (219, 159, 149, 147)),
+    **dict.fromkeys(("ppc64le", "ppc64"), (271, 81, 169, 164)),
+    "s390x": (280, 206, 210, 208),
+}
 _KEYCTL_JOIN_SESSION_KEYRING = 1
 _MFD_CLOEXEC = 1
 _MS_NOSUID_NODEV = 0x6
@@ -51,12 +56,14 @@ _StatxBuffer = ctypes.c_char * _STATX_FORMAT.size
 _SIGEV_SIGNAL = 0
 _TIMER_ABSTIME = 1
 _MAX_TIMER_S = 2.0**32
+_PROC_READ_BYTES = 2**14
+_TimerSpecification = ctypes.c_long * 4  # The interval and the expiry, in seconds and nanoseconds.
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _librt = ctypes.CDLL("librt.so.1", use_errno=True)  # Has the timer calls before glibc 2.34.
-# ctypes caches each function. Every init would otherwise look these up again.
-for _name in ("capget", "capset", "mount", "signalfd", "statx", "umount2"):
-    getattr(_libc, _name)
+_nonblocking_libc = ctypes.PyDLL(None)  # Its calls keep the GIL.
+_proc_descriptor: int | None = None
+_proc_prefix = "/proc/"
 
 
 class _SignalEvent(ctypes.Structure):
@@ -79,15 +86,53 @@ def call_kernel(call_name: str, *arguments: int) -> int:
     return _check_result(call_name, _libc.syscall(*map(ctypes.c_long, arguments)))
 
 
+@functools.cache
+def _get_call_number(call_name: str) -> int:
+    return _SYSTEM_CALL_NUMBERS[os.uname().machine][_SYSTEM_CALL_NAMES.index(call_name)]
+
+
 def sync_file_system(descriptor: int) -> None:
     _check_result("syncfs", _libc.syncfs(descriptor))
 
 
-def read_proc_file(path: str) -> bytes:
+def pin_proc_directory() -> None:
+    """Have the functions below read the present /proc, also in a thread that mounts another over it."""
+    global _proc_descriptor, _proc_prefix
+    _proc_descriptor, _proc_prefix = os.open("/proc", os.O_RDONLY | os.O_DIRECTORY), "./"
+
+
+def open_proc_path(path: str, flags: int = os.O_RDONLY) -> int:
+    return os.open(_proc_prefix + path, flags, dir_fd=_proc_descriptor)
+
+
+def read_proc_link(path: str) -> str:
+    return os.readlink(_proc_prefix + path, dir_fd=_proc_descriptor)
+
+
+def read_proc_link_mode(path: str) -> int:
+    return os.lstat(_proc_prefix + path, dir_fd=_proc_descriptor).st_mode
+
+
+def list_proc_directory(path: str) -> list[str]:
+    descriptor = open_proc_path(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        return os.listdir(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def read_proc_file(path: str, ignored_errors: tuple[type[OSError], ...] = (OSError,)) -> bytes:
     """Return the content of /proc/`path`, or no bytes if its process has gone."""
-    with contextlib.suppress(OSError), open(f"/proc/{path}", "rb", buffering=0) as file:
-        return file.readall()
-    return b""
+    try:
+        descriptor, content = open_proc_path(path), b""
+        try:
+            while data := os.read(descriptor, _PROC_READ_BYTES):
+                content += data
+            return content
+        finally:
+            os.close(descriptor)
+    except ignored_errors:
+        return b""
 
 
 def read_process_stat(path: str) -> list[bytes]:
@@ -96,7 +141,7 @@ def read_process_stat(path: str) -> list[bytes]:
 
 def list_thread_ids(proc_pid: int) -> list[str]:
     with contextlib.suppress(OSError):
-        return os.listdir(f"/proc/{proc_pid}/task")
+        return list_proc_directory(f"{proc_pid}/task")
     return []
 
 
@@ -148,17 +193,16 @@ def create_memory_file(name: str) -> int:
 
 def join_new_session_keyring() -> None:
     """It affects the calling thread, and the threads and processes that it starts."""
-    call_kernel("keyctl", _SYS_KEYCTL[os.uname().machine], _KEYCTL_JOIN_SESSION_KEYRING, 0)
+    call_kernel("keyctl", _get_call_number("keyctl"), _KEYCTL_JOIN_SESSION_KEYRING, 0)
 
 
 def unshare_namespaces(flags: int) -> None:
     _check_result("unshare", _libc.unshare(flags))
 
 
-def reset_child_pid_namespace() -> None:
-    """Undo an earlier unshare of CLONE_NEWPID, which a second one requires. It fails in a user namespace."""
-    with open("/proc/self/ns/pid", "rb", buffering=0) as namespace_file:
-        _check_result("setns", _libc.setns(namespace_file.fileno(), CLONE_NEWPID))
+def set_child_pid_namespace(namespace_descriptor: int) -> None:
+    """It affects the calling thread."""
+    _check_result("setns", _libc.setns(namespace_descriptor, CLONE_NEWPID))
 
 
 def set_process_option(option: int, value: int | bytes) -> None:
@@ -201,16 +245,25 @@ def list_group_ids(user: str, group_id: int) -> tuple[int, ...]:
     return tuple(group_ids[: count.value])
 
 
-def set_thread_groups(group_ids: tuple[int, ...]) -> None:
-    """Unlike `os.setgroups`, it changes no other thread. It needs root."""
-    number, array = _SYS_SETGROUPS[os.uname().machine], (ctypes.c_uint * len(group_ids))(*group_ids)
-    _check_result("setgroups", _libc.syscall(ctypes.c_long(number), ctypes.c_long(len(array)), array))
-
-
 def set_file_system_ids(user_id: int, group_id: int) -> None:
     """Set the ids with which the calling thread, and no other, accesses files. It needs root."""
     _libc.setfsgid(ctypes.c_uint(group_id))
     _libc.setfsuid(ctypes.c_uint(user_id))
+
+
+def set_thread_groups(group_ids: Sequence[int]) -> None:
+    """Unlike glibc's functions, this and the next two affect only the calling thread."""
+    groups = (ctypes.c_uint * len(group_ids))(*group_ids)
+    call_kernel("setgroups", _get_call_number("setgroups"), len(groups), ctypes.addressof(groups))
+
+
+def set_thread_group_id(group_id: int) -> None:
+    call_kernel("setresgid", _get_call_number("setresgid"), group_id, group_id, group_id)
+
+
+def set_thread_user_ids(real_id: int, effective_id: int) -> None:
+    """The saved user id stays."""
+    call_kernel("setresuid", _get_call_number("setresuid"), real_id, effective_id, -1)
 
 
 def bind_to_parent(parent_pid: int) -> None:
@@ -252,9 +305,13 @@ def unmount(target: str) -> None:
     _check_result(f"umount of {target}", _libc.umount2(os.fsencode(target), _MNT_DETACH_NOFOLLOW))
 
 
-def set_private_host_name(name: str) -> None:
-    unshare_namespaces(CLONE_NEWUTS)
-    socket.sethostname(name)
+def bind_descriptors(source: int, target: int) -> None:
+    """Like `bind_mount`, for two O_PATH descriptors. The thread's working directory becomes the root."""
+    os.chdir("/proc" if _proc_descriptor is None else _proc_descriptor)
+    try:
+        bind_mount(f"self/fd/{source}", f"self/fd/{target}")
+    finally:
+        os.chdir("/")
 
 
 class FileIdentity(NamedTuple):
@@ -289,8 +346,44 @@ class KillTimer:
     def set_deadline(self, kill_at_s: float) -> None:
         # An expiry time of zero would disarm the timer.
         seconds, nanoseconds = divmod(max(1, int(min(max(kill_at_s, 0.0), _MAX_TIMER_S) * 1e9)), 10**9)
-        timer_spec = (ctypes.c_long * 4)(*self._interval, seconds, nanoseconds)
+        timer_spec = _TimerSpecification(*self._interval, seconds, nanoseconds)
         _check_result("timer_settime", _librt.timer_settime(self._timer_id, _TIMER_ABSTIME, timer_spec, None))
+
+
+@functools.cache
+def _create_timer_specification(interval_s: float, timeout_s: float) -> ctypes.Array[ctypes.c_long]:
+    return _TimerSpecification(*divmod(int(interval_s * 1e9), 10**9), *divmod(int(timeout_s * 1e9), 10**9))
+
+
+class IntervalTimer:
+    """A timerfd. Each expiry wakes one of the threads that wait for it."""
+
+    def __init__(self) -> None:
+        result = _libc.timerfd_create(time.CLOCK_MONOTONIC, os.O_CLOEXEC)
+        self._descriptor = _check_result("timerfd_create", result)
+
+    def set_interval(self, interval_s: float) -> None:
+        """0 disarms the timer."""
+        specification = _create_timer_specification(interval_s, interval_s)
+        _nonblocking_libc.timerfd_settime(self._descriptor, 0, specification, None)
+
+    def set_timeout(self, timeout_s: float) -> None:
+        _nonblocking_libc.timerfd_settime(
+            self._descriptor, 0, _create_timer_specification(0, timeout_s), None
+        )
+
+    def wait_for_expiry(self) -> None:
+        os.read(self._descriptor, 8)
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+
+def receive_descriptor(unix_socket: socket.socket, max_bytes: int) -> tuple[bytes, int | None]:
+    """Return a packet and its descriptor. Python 3.11's `socket.recv_fds` ignores MSG_CMSG_CLOEXEC."""
+    space = socket.CMSG_LEN(struct.calcsize("i"))
+    packet, messages, _, _ = unix_socket.recvmsg(max_bytes, space, socket.MSG_CMSG_CLOEXEC)
+    return packet, struct.unpack("i", messages[0][2])[0] if messages and messages[0][2] else None
 
 
 class PeerCredentials(NamedTuple):

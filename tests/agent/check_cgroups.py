@@ -83,7 +83,7 @@ async def receive_hello(site):
 
 
 def list_cgroups():
-    return sorted(path.name.partition(".")[2] for path in UNIT_CGROUP.glob("commands/*/"))
+    return sorted(path.name.rpartition(".")[2] for path in UNIT_CGROUP.glob("commands/*/"))
 
 
 def test_memory_limit_ends_the_whole_task_and_spares_its_neighbor():
@@ -104,9 +104,9 @@ def test_memory_limit_ends_the_whole_task_and_spares_its_neighbor():
                 assert outcome.kill_reason.encode() in outcome.stderr.inline
             (site.work_directory / "end").touch()
             assert (await pilot.receive_outcome(1)).exit_code == 0
-            await wait_until(lambda: list_cgroups() == ["init", "init"])  # The grant's and the spare's.
+            await wait_until(lambda: list_cgroups() == ["supervisor"])
             await site.revoke(2)
-            await wait_until(lambda: list_cgroups() == ["init"])
+            await wait_until(lambda: list_cgroups() == ["supervisor"])
 
     asyncio.run(run_test())
 
@@ -222,7 +222,7 @@ def test_killed_agent_restarts_and_ends_the_systemd_of_the_former_owner():
             """)
             await receive_hello(site)
             assert subprocess.run(["pgrep", "-u", USER, "-r", "R,S,D"]).returncode == 1
-            assert list_cgroups() == ["init"]
+            assert list_cgroups() == ["supervisor"]
 
     asyncio.run(run_test())
 

@@ -11,9 +11,9 @@ import tempfile
 from functools import partial
 from pathlib import Path
 
-from nodelease.agent.containment.process_table import read_proc_file
 from nodelease.certificates import create_certificates
 from nodelease.directory_markers import write_site_id
+from nodelease.linux import get_status_field, read_proc_file
 from nodelease.protocol.attempts import (
     AgentToPilot,
     Attach,
@@ -66,6 +66,20 @@ def list_children(pid):
     return [int(child) for path in paths for child in read_proc_file(path).split()]
 
 
+def list_inits(supervisor_pid):
+    """Return the pids of the containments' processes 1, oldest first."""
+    return [pid for pid in list_children(supervisor_pid) if _is_init(pid)]
+
+
+def list_main_processes(supervisor_pid):
+    return [pid for pid in list_children(supervisor_pid) if not _is_init(pid)]
+
+
+def _is_init(pid):
+    """One that has just been reaped counts too."""
+    return get_status_field(read_proc_file(f"{pid}/status"), b"NSpid")[-1:] in ([b"1"], [])
+
+
 class Peer:
     """One end of a connection, which keeps the messages that no test has taken yet."""
 
@@ -110,9 +124,13 @@ class Pilot(Peer):
     def create_authority(self):
         return Authority(self.epoch, b"secret", 1, next(self._sequences))
 
-    def launch(self, task_id, script, *, environment=None, working_directory=None, **options):
+    def launch(
+        self, task_id, script, *, environment=None, working_directory=None, inheritance=None, **options
+    ):
         argv = ("sh", "-c", script) if isinstance(script, str) else script
-        command = Command(argv, working_directory or str(self._directory), environment or {})
+        command = Command(
+            argv, working_directory or str(self._directory), environment or {}, inheritance=inheritance
+        )
         self.send(Launch(self.create_authority(), AttemptId(task_id, 1), command, **options))
 
     async def receive_outcome(self, task_id):

@@ -102,8 +102,8 @@ def test_sigkill_of_a_task_and_its_init_is_no_result():
     async def check_outcome(site, pilot):
         await wait_until(lambda: b"exited" in (site.directory / "run/spool/outcomes").read_bytes())
         for keeper_pid in list_children(max(list_children(site.process.pid))):
-            for init_pid in list_children(keeper_pid):
-                os.kill(init_pid, signal.SIGKILL)
+            for supervisor_pid in list_children(keeper_pid):
+                os.kill(supervisor_pid, signal.SIGKILL)
         assert (await pilot.receive_outcome(1)).kind == "lost"
 
     prelude = "from nodelease.agent import sentinel\nsentinel.KILLED_OUTCOME_DELAY_S = 600"

@@ -34,7 +34,16 @@ from nodelease.protocol.attempts import (
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import NodeReport, RankCommand, RenewNode
-from tests.agent.harness import AGENT_SCRIPT, CURRENT_USER, QUEUE_ID, list_children, open_site, wait_until
+from tests.agent.harness import (
+    AGENT_SCRIPT,
+    CURRENT_USER,
+    QUEUE_ID,
+    list_children,
+    list_inits,
+    list_main_processes,
+    open_site,
+    wait_until,
+)
 
 IS_ROOT = os.geteuid() == 0
 AGENT_USERS = [CURRENT_USER, "nobody"] if IS_ROOT else [CURRENT_USER]
@@ -74,12 +83,13 @@ def is_alive(site, name):
 
 
 def find_containment(site):
-    """Return the pids of the keeper and the init that have tasks."""
+    """Return the pids of the keeper, the supervisor and the init that have commands."""
     for keeper_pid in list_children(site.process.pid):
-        for init_pid in list_children(keeper_pid):
-            if list_children(init_pid):
-                return {"keeper": keeper_pid, "init": init_pid}
-    raise AssertionError("no init has children")
+        for supervisor_pid in list_children(keeper_pid):
+            if list_main_processes(supervisor_pid):
+                init_pid = list_inits(supervisor_pid)[0]  # A spare's is younger.
+                return {"keeper": keeper_pid, "supervisor": supervisor_pid, "init": init_pid}
+    raise AssertionError("no supervisor has commands")
 
 
 def read_spool(site):
@@ -193,8 +203,9 @@ async def test_daemon_dies_with_its_own_attempt_only(site):
     pilot.launch(2, DAEMON.format("short") + WAIT_FOR.format("short"))
     assert (await pilot.receive_outcome(2)).exit_code == 0
     assert not is_alive(site, "short")
-    init_children = list_children(find_containment(site)["init"])
-    assert len(init_children) == 2  # The main process of task 1, and its daemon.
+    pids = find_containment(site)
+    assert len(list_main_processes(pids["supervisor"])) == 1
+    assert len(list_children(pids["init"])) == 1  # The daemon of task 1.
     pilot.send(Cancel(pilot.create_authority(), AttemptId(1, 1)))
     assert (await pilot.receive_outcome(1)).kind == "cancelled"
     assert not is_alive(site, "long")
@@ -293,17 +304,19 @@ async def test_task_that_ended_unreaped_before_the_signal_is_exited(site, grace_
     pilot = await site.grant_to_pilot(1)
     pilot.launch(1, (LOCK + "touch {0}; ").format("task") + WAIT_FOR.format("finish"))
     await site.wait_for_files("task")
-    init_pid = find_containment(site)["init"]
-    os.kill(init_pid, signal.SIGSTOP)
+    supervisor_pid = find_containment(site)["supervisor"]
+    os.kill(supervisor_pid, signal.SIGSTOP)
     (site.work_directory / "finish").touch()
-    await wait_until(lambda: ") Z " in Path(f"/proc/{list_children(init_pid)[0]}/stat").read_text())
+    await wait_until(
+        lambda: ") Z " in Path(f"/proc/{list_main_processes(supervisor_pid)[0]}/stat").read_text()
+    )
     await site.revoke(2, grace_s)
     outcome = await pilot.receive_outcome(1)
     assert (outcome.kind, outcome.exit_code) == ("exited", 0)
 
 
 @with_agent
-async def test_stopped_init_does_not_block_a_revoke(site):
+async def test_stopped_control_processes_do_not_block_a_revoke(site):
     pilot = await site.grant_to_pilot(1)
     pilot.launch(1, TERM_IGNORER.format("task"))
     await site.wait_for_files("task")
@@ -375,7 +388,7 @@ async def test_renewal_moves_the_kernel_timer(site):
 
 @pytest.mark.parametrize("keeper_signal", [0, signal.SIGSTOP, signal.SIGKILL], ids=["idle", "stop", "kill"])
 @with_agent
-async def test_former_keeper_does_not_affect_later_grants(site, keeper_signal):
+async def test_keeper_and_its_former_timers_do_not_affect_later_grants(site, keeper_signal):
     pilot = await site.grant_to_pilot(1)
     pilot.launch(1, SLEEP_SCRIPT.format("first"))
     await site.wait_for_files("first")
@@ -384,7 +397,7 @@ async def test_former_keeper_does_not_affect_later_grants(site, keeper_signal):
     with contextlib.suppress(ProcessLookupError):  # Under load, its timer may have fired already.
         signal_pidfd(keeper_pidfd, keeper_signal)
     os.close(keeper_pidfd)
-    site.send_grant(3)  # It takes the spare, so the next grant gets the former keeper.
+    site.send_grant(3)
     await site.revoke(4)
     pilot = await site.grant_to_pilot(5)
     pilot.launch(2, SLEEP_SCRIPT.format("second"))
@@ -394,7 +407,7 @@ async def test_former_keeper_does_not_affect_later_grants(site, keeper_signal):
     assert not is_alive(site, "first")
 
 
-@pytest.mark.parametrize("victim", ["keeper", "init"])
+@pytest.mark.parametrize("victim", ["keeper", "supervisor", "init"])
 @with_agent
 async def test_killed_control_process_ends_the_grant(site, victim):
     pilot = await site.grant_to_pilot(1, user="nobody")
@@ -480,15 +493,17 @@ async def test_reopening_a_stream_does_not_truncate_the_log_of_a_rank(site):
 @with_agent
 async def test_handoffs_leak_no_process_or_descriptor(site):
     def count_resources():
-        return len(list_children(site.process.pid)), len(os.listdir(f"/proc/{site.process.pid}/fd"))
+        [keeper_pid] = list_children(site.process.pid)
+        [supervisor_pid] = list_children(keeper_pid)
+        paths = (f"{site.process.pid}/fd", f"{supervisor_pid}/fd", f"{supervisor_pid}/task")
+        return len(list_children(supervisor_pid)), *(len(os.listdir(f"/proc/{each}")) for each in paths)
 
     await site.revoke(1)
     expected_counts = min(count_resources() for _ in range(100))  # The agent opens a file now and then.
-    assert expected_counts[0] == 1  # The spare's keeper.
+    assert expected_counts[0] == 1  # The spare's init.
     for epoch in range(2, 42, 2):
         site.send_grant(epoch)
         await site.revoke(epoch + 1)
-    # The last keeper ends by its timer. While it is reaped, one count is final before the other.
     await wait_until(lambda: count_resources() == expected_counts)
 
 

@@ -421,7 +421,7 @@ def test_fence_imports_no_containment_and_agent_no_heavy_library():
     script = """
 import sys
 import nodelease.agent.fence
-assert not {"ctypes", "nodelease.agent.containment.init_handle", "nodelease.transport"} & set(sys.modules)
+assert not {"ctypes", "nodelease.agent.containment.handle", "nodelease.transport"} & set(sys.modules)
 import nodelease.agent.main
 assert not {"aiohttp", "cryptography", "grpc", "rich", "typer"} & set(sys.modules)
 import nodelease.cli.agent_process

@@ -91,12 +91,12 @@ UNFINISHED_READER_CASES = {
 # Before Linux 5.17, /proc shows exit status 0 until a killed process has ended.
 LATE_EXIT_STATUS_SCRIPT = """
 import time
-from nodelease.agent.containment import process_table, supervisor
+from nodelease.agent.containment import process_table, reaper
 def may_succeed(proc_pid):
     while not process_table.has_ended(proc_pid):  # /proc hides a signal during its delivery.
         time.sleep(0.01)
     return True
-supervisor.may_succeed = may_succeed
+reaper.may_succeed = may_succeed
 """
 # The orphan's first thread exits. Its second one creates `reaped` once the main process is gone.
 EXITING_ORPHAN_PROGRAM = """

@@ -6,8 +6,7 @@ import subprocess
 import pytest
 
 from nodelease import linux
-from nodelease.agent.containment import init_handle
-from nodelease.agent.containment.pool import ContainmentPool
+from nodelease.agent.containment import pool
 from nodelease.agent.containment.settings import ContainmentSettings
 
 
@@ -24,7 +23,7 @@ def test_unexpected_error_in_the_first_spare_is_raised(monkeypatch):
     def raise_error(_):
         raise AttributeError("missing function")
 
-    monkeypatch.setattr(init_handle, "KeeperHandle", raise_error)
-    pool = ContainmentPool(ContainmentSettings(0, None, ""), None, None, lambda _: None, None)
+    monkeypatch.setattr(pool, "SupervisorHandle", raise_error)
+    containments = pool.ContainmentPool(ContainmentSettings(0, None, ""), None, None, lambda _: None, None)
     with pytest.raises(AttributeError, match="missing function"):
-        asyncio.run(pool.create_first_spare())
+        asyncio.run(containments.create_first_spare())

@@ -9,28 +9,30 @@ from nodelease.agent.containment.process_table import has_ended
 from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import NodeReport, Probe, Revoke
-from tests.agent.harness import list_children, open_patched_site, wait_until
+from tests.agent.harness import list_main_processes, open_patched_site, wait_until
 from tests.agent.test_containment import find_containment
 from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_system
 
 IGNORED_CLOSE_SCRIPT = """
 from nodelease.agent import ownership
 ownership.CLOSE_TIMEOUT_S = 600
-from nodelease.agent.containment.init_handle import Containment
+from nodelease.agent.containment.handle import Containment
 from nodelease.agent.effects import CloseContainment
 send = Containment.send
 Containment.send = lambda self, command: isinstance(command, CloseContainment) or send(self, command)
 """
-# Task 2 finishes while the init is descheduled just before its first signal to that task.
+# Task 2 finishes while the supervisor is descheduled just before its first signal to that task.
 STALLED_NOTICE_SCRIPT = """
 import os, pathlib, signal, sys, time
 from nodelease.agent.containment.process_table import has_ended
+from nodelease.linux import get_status_field, read_proc_file
 kill, work_directory = os.kill, pathlib.Path(sys.argv[1], "work")
 def kill_late(pid, signal_number):
     is_for_task = os.getpid() == 1 and signal_number != signal.SIGCHLD  # The end of a slow start sends that.
-    if is_for_task and abs(pid) in (1, task_pid := int((work_directory / "pid").read_text())):
+    task_pids = [(work_directory / "pid").read_bytes().strip()] if is_for_task else []
+    if is_for_task and get_status_field(read_proc_file(f"{abs(pid)}/status"), b"NSpid")[-1:] == task_pids:
         (work_directory / "finish").touch()
-        while not has_ended(task_pid):
+        while not has_ended(abs(pid)):
             time.sleep(0.01)
     kill(pid, signal_number)
 os.kill = kill_late
@@ -108,4 +110,4 @@ def test_exit_that_outlasts_the_init_keeps_its_result_while_the_node_drains(tmp_
 
 
 def is_any_task_exiting(site):
-    return any(map(has_ended, list_children(find_containment(site)["init"])))
+    return any(map(has_ended, list_main_processes(find_containment(site)["supervisor"])))

@@ -37,7 +37,7 @@ def list_processes(pid, name):
     return [each for each in list_children(pid) if read_proc_file(f"{each}/comm").strip() == name]
 
 
-def list_inits(site):
+def list_supervisors(site):
     return [
         pid for keeper in list_processes(site.process.pid, b"nodelease-keep") for pid in list_children(keeper)
     ]
@@ -114,11 +114,11 @@ spawner.Spawner._prepare_spawn = prepare_spawn
 def test_init_that_is_stopped_after_its_check_starts_nothing_late():
     async def run_test():
         async with open_patched_site(PAUSED_CHECK_PROLOGUE) as site:
-            [init_pid] = list_inits(site)
+            [supervisor_pid] = list_supervisors(site)
             grant_command(site, "touch started", start_within_s=4)
             await site.wait_for_files("checked")
-            os.kill(init_pid, signal.SIGSTOP)
-            await wait_until(lambda: is_stopped(init_pid))
+            os.kill(supervisor_pid, signal.SIGSTOP)
+            await wait_until(lambda: is_stopped(supervisor_pid))
             (site.work_directory / "checked").unlink()
             await site.scheduler.receive(NodeReport, end_reason="start_missed")
             await site.revoke(2)
@@ -155,15 +155,15 @@ def test_init_that_is_stopped_before_it_reports_a_start_and_an_exit_proves_no_mi
     prologue = """
 import os, pathlib, sys, time
 from nodelease.agent import service
-from nodelease.agent.containment import supervisor
-def report_start(self, attempt, *, is_started, original=supervisor.Supervisor.report_start):
+from nodelease.agent.containment import reaper
+def report_start(self, attempt, *, is_started, original=reaper.Reaper.report_start):
     while self.running:
         self.reap_children()
     (path := pathlib.Path(sys.argv[1], "work/reaped")).touch()
     while path.exists():
         time.sleep(0.01)
     original(self, attempt, is_started=is_started)
-supervisor.Supervisor.report_start = report_start
+reaper.Reaper.report_start = report_start
 def prevent_late_start(self, containment, original=service.AgentService._prevent_late_start):
     while not os.path.exists(sys.argv[1] + "/work/stopped"):
         time.sleep(0.01)
@@ -174,15 +174,15 @@ service.AgentService._prevent_late_start = prevent_late_start
 
     async def run_test():
         async with open_patched_site(prologue) as site:
-            [init_pid] = list_inits(site)
+            [supervisor_pid] = list_supervisors(site)
             grant_command(site, "exit 3", start_within_s=4)
             await site.wait_for_files("reaped")
-            os.kill(init_pid, signal.SIGSTOP)
-            await wait_until(lambda: read_thread_states(init_pid) == {b"T"})
+            os.kill(supervisor_pid, signal.SIGSTOP)
+            await wait_until(lambda: read_thread_states(supervisor_pid) == {b"T"})
             (site.work_directory / "stopped").touch()
             await site.wait_for_files("checked")
             (site.work_directory / "reaped").unlink()
-            send_signal(init_pid, signal.SIGCONT)
+            send_signal(supervisor_pid, signal.SIGCONT)
             return await receive_rank_end(site)
 
     report = asyncio.run(run_test())
@@ -213,12 +213,12 @@ spawner.Spawner._prepare_spawn = prepare_spawn
 def test_agent_that_cannot_create_a_containment_reports_it_until_it_can():
     prologue = """
 import os, sys
-from nodelease.agent.containment import keeper
-def unshare_pid_namespace(original=keeper._unshare_pid_namespace):
+from nodelease import linux
+def unshare_namespaces(flags, original=linux.unshare_namespaces):
     if os.path.exists(sys.argv[1] + "/work/broken"):
         raise OSError("No space left on device")
-    original()
-keeper._unshare_pid_namespace = unshare_pid_namespace
+    original(flags)
+linux.unshare_namespaces = unshare_namespaces
 """
 
     async def run_test():

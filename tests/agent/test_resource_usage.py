@@ -43,3 +43,18 @@ def test_peak_of_a_killed_script_is_never_that_of_its_shell(launcher):
         assert not launcher
     else:
         assert SIZE_BYTES < peak_bytes < 1.5 * SIZE_BYTES
+
+
+def test_leftover_process_counts():
+    program = f"import time\nwhile time.process_time() < 0.5: pass\n{PROGRAM}"
+    script = '"$@" & until [ -e loaded ]; do sleep 0.1; done'
+
+    async def run_task():
+        async with open_site() as site:
+            await site.start_daemon()
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, ("sh", "-c", script, "sh", "setsid", sys.executable, "-c", program))
+            return await pilot.receive_outcome(1)
+
+    outcome = asyncio.run(run_task())
+    assert outcome.cpu_time_s >= 0.48 and SIZE_BYTES < outcome.peak_memory_bytes < 1.5 * SIZE_BYTES

@@ -116,18 +116,6 @@ def test_daemon_of_a_blocked_start_is_not_taken_for_its_main_process():
     asyncio.run(run_tasks())
 
 
-def test_thread_that_has_taken_over_has_only_the_capabilities_of_an_init():
-    async def run_tasks():
-        async with open_patched_site(LATE_TAKEOVER_SCRIPT) as site:
-            pilot = await site.grant_to_pilot(1, user="nobody")
-            pilot.launch(1, "true")
-            await pilot.receive_outcome(1)
-            pilot.launch(2, "grep -h '^Cap[PE]' /proc/1/task/*/status | sort -u | wc -l")
-            assert (await pilot.receive_outcome(2)).stdout.inline == b"2\n"
-
-    asyncio.run(run_tasks())
-
-
 def test_hung_account_lookup_delays_neither_a_time_limit_nor_a_handoff():
     async def run_tasks():
         async with open_patched_site(NO_CLOSE_TIMEOUT_SCRIPT + LOOKUP_SCRIPT) as site:
@@ -341,14 +329,14 @@ def test_command_that_starts_late_gets_its_whole_time_limit(delay_s):
     asyncio.run(run_task())
 
 
-@pytest.mark.parametrize("paused_role", ["agent", "init"])
+@pytest.mark.parametrize("paused_role", ["agent", "supervisor"])
 def test_task_that_is_cancelled_during_a_pause_never_starts(paused_role):
     async def run_tasks():
         async with open_patched_site("") as site:
             pilot = await site.grant_to_pilot(1)
             pilot.launch(1, "touch started; exec sleep 600")
             await site.wait_for_files("started")
-            paused_pid = site.process.pid if paused_role == "agent" else find_containment(site)["init"]
+            paused_pid = site.process.pid if paused_role == "agent" else find_containment(site)["supervisor"]
             os.kill(paused_pid, signal.SIGSTOP)
             await wait_until(lambda: read_thread_states(paused_pid) == {b"T"})
             pilot.launch(2, ("/bin/sleep", "600"))

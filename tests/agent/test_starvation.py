@@ -13,9 +13,9 @@ from nodelease.launch.leftovers import KILLED_READER_ERROR
 from nodelease.protocol.attempts import RenewLease
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import NodeReport
-from tests.agent.harness import list_children, open_patched_site, wait_until
+from tests.agent.harness import list_main_processes, open_patched_site, wait_until
 from tests.agent.test_containment import WAIT_FOR, find_containment
-from tests.agent.test_rank_exits import grant_command, list_inits
+from tests.agent.test_rank_exits import grant_command, list_supervisors
 from tests.agent.test_starts import NO_CLOSE_TIMEOUT_SCRIPT
 
 LEASE_S = 8.0
@@ -45,30 +45,30 @@ RUNNABLE_INIT_SCRIPT = """
 import pathlib, sys, time
 from nodelease.agent import ownership
 ownership.CLOSE_TIMEOUT_S = {close_timeout_s}
-from nodelease.agent.containment import init_handle
-from nodelease.agent.containment.supervisor import Supervisor
-init_handle.MAX_CLOSE_EXTENSION_COUNT = {extension_count}
-end_main_process = Supervisor.end_main_process
+from nodelease.agent.containment import handle
+from nodelease.agent.containment.reaper import Reaper
+handle.MAX_CLOSE_EXTENSION_COUNT = {extension_count}
+end_main_process = Reaper.end_main_process
 def end_late(self, attempt):
     pathlib.Path(sys.argv[1], "work/reaped").touch()
     end_s = time.monotonic() + {delay_s}
     while time.monotonic() < end_s:
         pass
     end_main_process(self, attempt)
-Supervisor.end_main_process = end_late
+Reaper.end_main_process = end_late
 """
 RESUME_LEAD_SCRIPT = """
-from nodelease.agent.containment import init_timer
-init_timer.RESUME_LEAD_S = {}
+from nodelease.agent.containment import kill_timers
+kill_timers.RESUME_LEAD_S = {}
 """
 # The period in which a stopped init is resumed starts with a renewal of the lease to more than 1200 s.
 RESUME_AFTER_RENEWAL_SCRIPT = """
-from nodelease.agent.containment import init_timer
-set_deadlines = init_timer.InitTimer.set_deadlines
+from nodelease.agent.containment import kill_timers
+set_deadlines = kill_timers.KillTimers.set_deadlines
 def set_lead_and_deadlines(self, kill_at_s, extension_end_s):
-    init_timer.RESUME_LEAD_S = 2400 if 1200 < kill_at_s - init_timer.read_clock_s() < 2400 else 0
+    kill_timers.RESUME_LEAD_S = 2400 if 1200 < kill_at_s - kill_timers.read_clock_s() < 2400 else 0
     set_deadlines(self, kill_at_s, extension_end_s)
-init_timer.InitTimer.set_deadlines = set_lead_and_deadlines
+kill_timers.KillTimers.set_deadlines = set_lead_and_deadlines
 """
 # The thread that has started a command does not run again.
 STALLED_SPAWN_SCRIPT = """
@@ -85,30 +85,30 @@ close_timeout.read_thread_states = lambda pid: {b"S"}
 # The init learns of the task's exit and of the notice in one iteration, and the notice never returns.
 ENDLESS_NOTICE_SCRIPT = """
 import os, pathlib, select, sys
-from nodelease.agent.containment import init, notice
-handle_events = init._Init._handle_events
+from nodelease.agent.containment import event_loop, notice
+handle_events = event_loop.EventLoop._handle_events
 def handle_late(self, events):
     handle_events(self, events)
-    if self._supervisor.ending:
+    if self._reaper.ending:
         pathlib.Path(sys.argv[1], "work/reaped").touch()
         select.select([self._channel_descriptor], [], [])
         handle_events(self, [(self._channel_descriptor, select.POLLIN)])
-init._Init._handle_events = handle_late
+event_loop.EventLoop._handle_events = handle_late
 notice.Notice.__init__ = lambda *arguments: os._exit(1)
 """
 # Until its third sample after the close, a task that has called exit appears to wait for a core.
 RUNNABLE_EXIT_SCRIPT = """
 import os, pathlib, sys
-from nodelease.agent.containment import supervisor
-exit_codes, reap_children = [None, None, 0], supervisor.Supervisor.reap_children
+from nodelease.agent.containment import reaper
+exit_codes, reap_children = [None, None, 0], reaper.Reaper.reap_children
 def reap_late(self):
     if not exit_codes:
         reap_children(self)
     elif self.running and os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
         pathlib.Path(sys.argv[1], "work/exiting").touch()
-supervisor.Supervisor.reap_children = reap_late
-supervisor.read_exit_code = lambda pid: exit_codes.pop(0)
-supervisor.read_thread_states = lambda pid: {b"R"}
+reaper.Reaper.reap_children = reap_late
+reaper.read_exit_code = lambda pid: exit_codes.pop(0)
+reaper.read_thread_states = lambda pid: {b"R"}
 """
 
 
@@ -184,10 +184,12 @@ def test_task_that_ends_before_its_start_has_returned_has_exited(exit_code):
 async def finish_task_under_paused_init(site, pilot):
     pilot.launch(1, "echo result; touch started; " + WAIT_FOR.format("finish"))
     await site.wait_for_files("started")
-    os.kill(init_pid := find_containment(site)["init"], signal.SIGSTOP)
-    await wait_until(lambda: ") T " in Path(f"/proc/{init_pid}/stat").read_text())
+    os.kill(supervisor_pid := find_containment(site)["supervisor"], signal.SIGSTOP)
+    await wait_until(lambda: ") T " in Path(f"/proc/{supervisor_pid}/stat").read_text())
     (site.work_directory / "finish").touch()
-    await wait_until(lambda: ") Z " in Path(f"/proc/{list_children(init_pid)[0]}/stat").read_text())
+    await wait_until(
+        lambda: ") Z " in Path(f"/proc/{list_main_processes(supervisor_pid)[0]}/stat").read_text()
+    )
 
 
 def test_paused_init_is_resumed_before_the_lease_ends():
@@ -205,7 +207,7 @@ def test_paused_init_is_resumed_before_the_lease_ends():
 def test_paused_init_starts_its_command_before_the_walltime_ends():
     async def run_command():
         async with open_patched_site(RESUME_LEAD_SCRIPT.format(599)) as site:
-            os.kill(list_inits(site)[0], signal.SIGSTOP)
+            os.kill(list_supervisors(site)[0], signal.SIGSTOP)
             grant_command(site, "exit 3")  # With a walltime of 600 s.
             await site.scheduler.receive(NodeReport, exit_code=3)
 
@@ -220,7 +222,7 @@ def test_task_that_ends_while_all_daemons_of_its_node_are_paused_has_exited_afte
             pids = find_containment(site)
             for pid in (site.process.pid, pids["keeper"]):
                 os.kill(pid, signal.SIGSTOP)
-            await wait_until(lambda: has_ended(pids["init"]))
+            await wait_until(lambda: has_ended(pids["supervisor"]))
             site.process.send_signal(signal.SIGCONT)
             return await pilot.receive_outcome(1)
 

@@ -14,7 +14,7 @@ from nodelease.agent.ownership import CLOSE_TIMEOUT_S, STALL_TOLERANCE_S
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import NodeReport, RankCommand
-from tests.agent.harness import list_children, open_patched_site, wait_until
+from tests.agent.harness import list_main_processes, open_patched_site, wait_until
 from tests.agent.test_containment import find_containment
 from tests.agent.test_fence import EMPTY, RANK_GRANT, TIMER, Driver
 from tests.agent.test_rank_exits import WAIT_FOR_FINISH, receive_rank_end
@@ -22,21 +22,21 @@ from tests.agent.test_rank_exits import WAIT_FOR_FINISH, receive_rank_end
 WALLTIME_S = 6.0
 # The keeper decides a second before its kernel timer, so that the speed of the host does not matter.
 EARLY_DECISION_SCRIPT = """
-from nodelease.agent.containment import init_timer
-init_timer.ORDERLY_END_LEAD_S = 1.0
+from nodelease.agent.containment import kill_timers
+kill_timers.ORDERLY_END_LEAD_S = 1.0
 """
 # While the file `starved` exists, the init is runnable, and collects nothing.
 STARVED_INIT_SCRIPT = """
 import os, sys
-from nodelease.agent.containment import init
-def run_iteration(self, original=init._Init._run_iteration):
+from nodelease.agent.containment import event_loop
+def run_iteration(self, original=event_loop.EventLoop._run_iteration):
     while os.path.exists(sys.argv[1] + "/work/starved"):
         pass
     return original(self)
-def handle_events(self, events, original=init._Init._handle_events):
+def handle_events(self, events, original=event_loop.EventLoop._handle_events):
     if not os.path.exists(sys.argv[1] + "/work/starved"):
         original(self, events)
-init._Init._run_iteration, init._Init._handle_events = run_iteration, handle_events
+event_loop.EventLoop._run_iteration, event_loop.EventLoop._handle_events = run_iteration, handle_events
 """
 
 
@@ -48,7 +48,7 @@ async def start_rank(site, last_command):
     site.send_grant(1, queue_id="", rank_command=rank, end_by_s=end_by_s)
     await site.scheduler.receive(NodeReport, epoch=1, is_started=True)
     pids = find_containment(site)
-    return end_by_s, pids, list_children(pids["init"])[0]
+    return end_by_s, pids, list_main_processes(pids["supervisor"])[0]
 
 
 ENDINGS = pytest.mark.parametrize(
@@ -57,7 +57,7 @@ ENDINGS = pytest.mark.parametrize(
 
 
 @ENDINGS
-@pytest.mark.parametrize("paused_names", [(), ("keeper", "init")], ids=["agent", "all"])
+@pytest.mark.parametrize("paused_names", [(), ("keeper", "supervisor")], ids=["agent", "all"])
 def test_pause_across_the_walltime_changes_no_result(paused_names, last_command, expected_end):
     async def run_test():
         async with open_patched_site("") as site:
@@ -67,7 +67,7 @@ def test_pause_across_the_walltime_changes_no_result(paused_names, last_command,
                 os.kill(pid, signal.SIGSTOP)
             await wait_until(lambda: all(map(is_stopped, paused_pids)))
             (site.work_directory / "finish").touch()
-            await wait_until(lambda: has_ended(pids["init"]))
+            await wait_until(lambda: has_ended(pids["supervisor"]))
             site.process.send_signal(signal.SIGCONT)
             return await receive_rank_end(site)
 

@@ -74,8 +74,8 @@ def disable_fence():
 def miss_daemons():
     """Bug: the agent tracks only main processes, and reports a clean node without emptying the namespace."""
     from nodelease.agent import ownership
-    from nodelease.agent.containment.init_handle import Containment
-    from nodelease.agent.containment.supervisor import Supervisor
+    from nodelease.agent.containment.handle import Containment
+    from nodelease.agent.containment.reaper import Reaper
     from nodelease.agent.effects import CloseContainment
 
     send = Containment.send
@@ -87,8 +87,8 @@ def miss_daemons():
             send(self, command)
 
     Containment.send = send_without_closing
-    Containment.take_keeper = lambda self: None  # The next spare would otherwise kill the daemons.
-    Supervisor._group_orphans = lambda _: {}
+    Containment.release = lambda self: None  # The supervisor would otherwise kill the daemons.
+    Reaper._group_orphans = lambda _: {}
     ownership.CLOSE_TIMEOUT_S = 600.0  # The kernel timer would otherwise kill the daemons.
 
 
@@ -99,7 +99,7 @@ def mark_attempts_before_their_signal(log_line):
     """
     import contextlib
 
-    from nodelease.agent.containment import init
+    from nodelease.agent.containment import event_loop
 
     def signal_late(command, supervisor, _):
         assert os.getpid() == 1
@@ -112,7 +112,7 @@ def mark_attempts_before_their_signal(log_line):
         with contextlib.suppress(ProcessLookupError):
             os.kill(-1, command.signal_number)
 
-    init.Notice = signal_late
+    event_loop.Notice = signal_late
 
 
 def drop_reclaimed_tasks():

@@ -40,11 +40,11 @@ def test_ranks_share_the_gpus(expected_devices):
 
 def test_step_server_that_is_slow_to_die_at_the_walltime_does_not_hide_the_exit():
     prologue = """
-from nodelease.agent.containment import init_handle, process_table, supervisor
+from nodelease.agent.containment import handle, reaper
 # The step server outlives the close, and so does the containment.
-supervisor.Supervisor.kill_all_attempts = process_table.ProcessTable.kill_all_processes = lambda *_: None
-init_handle.Containment.kill = lambda self: None
-init_handle.Containment.set_kill_timer = lambda self, *_, original=init_handle.Containment.set_kill_timer: (
+reaper.Reaper.kill_all_processes = lambda *_: None
+handle.Containment.kill = lambda self: None
+handle.Containment.set_kill_timer = lambda self, *_, original=handle.Containment.set_kill_timer: (
     original(self, float("inf"), float("inf"))
 )
 """

@@ -276,7 +276,7 @@ def test_task_cannot_signal_outside_its_namespace_or_end_its_init(site):
         finally:
             outside_process.kill()
     assert "No such process" in output
-    task, output = run_task(site, "bob", "sh", "-c", "grep -qx nodelease-init /proc/1/comm && kill -KILL 1")
+    task, output = run_task(site, "bob", "sh", "-c", "grep -qx cat /proc/1/comm && ! kill -KILL 1")
     assert (task.state, task.attempt_count) == ("succeeded", 1)
 
 

@@ -2,9 +2,13 @@
 
 import os
 import pwd
+from collections.abc import Callable
+from typing import TypeVar
 
 from nodelease import linux
 from nodelease.protocol.message import Part
+
+_Result = TypeVar("_Result")
 
 
 class FileOwner(Part, frozen=True):
@@ -49,27 +53,42 @@ class Account:
             self.file_owner = FileOwner(entry.pw_uid, entry.pw_gid, group_ids)
         self.base_environment = create_base_environment(entry)
 
-    def drop_privileges(self, *, may_kill_any_process: bool = False) -> None:
-        """Become the account for good. This clears the parent-death signal.
-
-        Without CAP_KILL, no signal reaches a command that has changed its real user id, as `sudo` does.
-        An init can also raise CAP_SYS_ADMIN for its mounts, and CAP_DAC_OVERRIDE for its cgroups.
-        """
+    def drop_privileges(self) -> None:
+        """Make this process the account's for good. This clears the parent-death signal."""
         if (owner := self.file_owner) is None:
             return
         try:
             os.setgroups(owner.group_ids)
             os.setgid(owner.group_id)
-            linux.set_process_option(linux.PR_SET_KEEPCAPS, may_kill_any_process)
             os.setuid(owner.user_id)
-            if may_kill_any_process:
-                self.limit_thread_capabilities()
         except OSError as error:
             self.error = f"cannot become user={self.user!r}: {error}"
         # This process's memory is a copy of the agent's, with its key.
         linux.set_process_option(linux.PR_SET_DUMPABLE, 0)
 
-    def limit_thread_capabilities(self) -> None:
-        """Give the calling thread those of an init. It must have had PR_SET_KEEPCAPS at `drop_privileges`."""
-        if self.file_owner is not None and not self.error:
+    def switch_thread(self) -> None:
+        """Give the calling thread the account's rights to files, or raise OSError.
+
+        Its real and saved user ids stay root's, so the user can neither signal nor trace it. Without
+        CAP_KILL, no signal would reach a command that has changed its real user id, as `sudo` does. The
+        thread can also raise CAP_SYS_ADMIN for its namespaces, and CAP_DAC_OVERRIDE for its cgroups.
+        """
+        if (owner := self.file_owner) is not None and os.geteuid() != owner.user_id:
+            linux.set_thread_groups(owner.group_ids)
+            linux.set_thread_group_id(owner.group_id)
+            linux.set_thread_user_ids(0, owner.user_id)
             linux.limit_capabilities(linux.CAP_KILL, linux.CAP_SYS_ADMIN, linux.CAP_DAC_OVERRIDE)
+
+    def call_as_user(self, function: Callable[[], _Result]) -> _Result:
+        """After `switch_thread`, call `function` with the account's real user id too.
+
+        access(2) uses that id. A program that `function` starts keeps no id or capability of root's, because
+        execve copies the effective user id to the saved one.
+        """
+        if (owner := self.file_owner) is None:
+            return function()
+        linux.set_thread_user_ids(owner.user_id, owner.user_id)
+        try:
+            return function()
+        finally:
+            linux.set_thread_user_ids(0, owner.user_id)

@@ -21,11 +21,11 @@ import msgspec
 
 from nodelease import linux
 from nodelease.agent.containment.channel import (
-    AgentToInit,
+    AgentToSupervisor,
     AttemptEnded,
     CheckExits,
-    InitToAgent,
     RankStarted,
+    SupervisorToAgent,
 )
 from nodelease.agent.effects import StartProcess
 from nodelease.agent.gpus import select_device_variables
@@ -89,7 +89,7 @@ class Launcher:
         node: NodeDescription,
         listeners: LaunchListeners,
         get_grant: Callable[[], Grant | None],
-        send_to_init: Callable[[AgentToInit], None],
+        send_to_init: Callable[[AgentToSupervisor], None],
         request_report: Callable[[], None],
     ) -> None:
         self._node_name, self._node, self._listeners = node_name, node, listeners
@@ -160,12 +160,12 @@ class Launcher:
         self._apply_changes(group)
         return group.has_ranks
 
-    def fold_messages(self, messages: list[InitToAgent]) -> list[InitToAgent]:
+    def fold_messages(self, messages: list[SupervisorToAgent]) -> list[SupervisorToAgent]:
         """Return the init's messages as if the run had one process on the node."""
         if (group := self._group) is None or group.is_ended:
             return messages
         self._receive_packets()
-        folded_messages: list[InitToAgent] = []
+        folded_messages: list[SupervisorToAgent] = []
         for message in messages:
             if isinstance(message, AttemptEnded):
                 has_waiting_rank = any(packet == NewConnection("pmi") for packet, _ in self._packets)

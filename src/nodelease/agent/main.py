@@ -191,7 +191,6 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, sentinel: Senti
             Spool(options.run_directory),
             output_directory,
             options.shares_session,
-            requires_init_exit=bool(config.hook) or options.is_dedicated,
             namespaces=namespaces,
             cgroups=cgroups,
             teardown=TeardownSettings(

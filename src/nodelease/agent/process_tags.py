@@ -9,6 +9,7 @@ import hashlib
 import os
 import resource
 
+from nodelease.linux import read_proc_file
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.transport.tls import Identity
 
@@ -45,13 +46,17 @@ def lower_hard_tag() -> int:
     return hard_limit - 1
 
 
+def count_lowerings(daemon_tag: int) -> int:
+    """Return how often this process has called `lower_hard_tag`."""
+    return daemon_tag - resource.getrlimit(RLIMIT_LOCKS)[1]
+
+
 def read_tags(pid: int) -> tuple[int, int] | None:
     """Return (attempt tag, daemon tag) from /proc, which also shows them for processes of other users."""
     try:
-        with open(f"/proc/{pid}/limits", "rb") as file:
-            soft_limit, hard_limit = file.read().partition(b"Max file locks")[2].split()[:2]
+        soft_limit, hard_limit = read_proc_file(f"{pid}/limits").partition(b"Max file locks")[2].split()[:2]
         return int(soft_limit), int(hard_limit)
-    except (OSError, ValueError):
+    except ValueError:
         return None
 
 

@@ -14,20 +14,20 @@ from typing import Any, cast
 from msgspec.structs import replace
 
 from nodelease.agent.containment.channel import (
-    AgentToInit,
+    AgentToSupervisor,
     AttemptEnded,
     CheckExits,
     CheckpointReported,
-    InitToAgent,
     MainProcessExited,
     OutputStaged,
     RankOutputFailed,
     RankStarted,
     ReadAttemptOutput,
     RunInterrupted,
+    SupervisorToAgent,
 )
 from nodelease.agent.containment.exit_monitor import ExitMonitor, read_anonymous_memory_kib
-from nodelease.agent.containment.init_handle import Containment
+from nodelease.agent.containment.handle import Containment
 from nodelease.agent.containment.pool import ContainmentPool
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.deferral import Deferral
@@ -74,8 +74,7 @@ from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, Pro
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.leader_link import LeaderLink
 
-# The next spare and the deferred work wait this long for the start of a Grant's command. By then the kernel
-# timer of the previous containment must not have killed the keeper that the spare reuses.
+# The next spare and the deferred work wait this long for the start of a Grant's first commands.
 COMMAND_START_DELAY_S = 0.25
 _TIMER_RESOLUTION_S = 0.001
 # The first two samples of a slow exit precede the report that answers the Revoke.
@@ -283,7 +282,7 @@ class AgentService:
         if self._containment is not None:
             self._containment.receive_messages()
 
-    def _handle_init_messages(self, messages: list[InitToAgent]) -> None:
+    def _handle_init_messages(self, messages: list[SupervisorToAgent]) -> None:
         endings = []
         for message in self.launcher.fold_messages(messages):
             if isinstance(message, AttemptEnded):
@@ -377,7 +376,7 @@ class AgentService:
         now_s = read_clock_s()
         interval_s = _FIRST_EXIT_SAMPLE_INTERVAL_S if monitor is None else _EXIT_SAMPLE_INTERVAL_S
         progress = None if monitor is None else monitor.measure_progress(now_s)
-        monitor = monitor or ExitMonitor(containment.init_pid, self._empty_memory_kib, now_s)
+        monitor = monitor or ExitMonitor(containment.supervisor_pid, self._empty_memory_kib, now_s)
         self._exit_timer = self._loop.call_later(interval_s, self._sample_exit, containment, monitor)
         if progress is not None:
             self._apply_effects(self._fence.handle_exit_progress(progress.estimate_s, now_s))
@@ -427,13 +426,13 @@ class AgentService:
 
     def _prevent_late_start(self, containment: Containment) -> None:
         """An init that is stopped after its check of `start_by_s` would start the command later."""
-        is_stopped_and_unused = containment.is_stopped_and_unused
+        is_stopped_and_unused = containment.is_stopped_and_unused()
         containment.receive_messages()
         if is_stopped_and_unused and self._fence.is_starting_command:
             containment.kill()
             self._apply_effects(self._fence.handle_rank_start(False, read_clock_s()))
 
-    def _send_run_command(self, command: AgentToInit) -> None:
+    def _send_run_command(self, command: AgentToSupervisor) -> None:
         if isinstance(command, StartProcess):
             command.spool_offset = self._rank_spool.get_offset(command.attempt_id)
         if self._containment is not None:
@@ -451,10 +450,9 @@ class AgentService:
                 case DeleteOutcome():
                     self._spool.delete_outcome(effect.outcome)
                 case OpenContainment():
-                    # A pilot waits for its `Attached`, and an urgent request may need the spare at any time.
-                    delay_s = 0.0 if effect.queue_id else COMMAND_START_DELAY_S
-                    self._deferral.end_within(delay_s)
-                    self._containment = self._pool.take_containment(delay_s)
+                    # A pilot waits for its `Attached`.
+                    self._deferral.end_within(0.0 if effect.queue_id else COMMAND_START_DELAY_S)
+                    self._containment = self._pool.take_containment(COMMAND_START_DELAY_S)
                     self._grant = effect
                     if self._former_owner_file is not None:
                         request = RunHooks(self._fence.latest_owner or "", effect.user)
@@ -531,7 +529,7 @@ class AgentService:
         if (
             self._containment
             and self._grant
-            and not (self._grant.queue_id or self._containment.is_timer_applied)
+            and not (self._grant.queue_id or self._containment.is_timer_applied())
         ):
             report.version = 0  # It confirms no extension.
         self._rank_spool.complete_report(report)

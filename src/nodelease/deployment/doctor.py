@@ -21,7 +21,7 @@ from cryptography.exceptions import InvalidSignature
 from msgspec import Struct
 
 from nodelease import linux
-from nodelease.agent.containment.init_handle import Containment
+from nodelease.agent.containment.pool import ContainmentPool
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.logins import LOGIN_DIRECTORY
 from nodelease.agent.process_tags import compute_daemon_tag
@@ -162,12 +162,11 @@ async def _check_containment() -> Finding:
     with tempfile.TemporaryDirectory() as directory:
         tag = compute_daemon_tag(directory, Identity("agent", "doctor"))
         settings = ContainmentSettings(tag, Spool(Path(directory)), directory)
-        containment = Containment(settings, lambda _: None, lambda _: None)
-        await containment.is_settled.wait()
-        containment.kill()
-        await containment.task
-    if containment.error:
-        return Finding("containment", "error", containment.error)
+        pool = ContainmentPool(settings, lambda _: None, lambda _: None, lambda _: None, lambda: None)
+        error = await pool.create_first_spare()
+        await pool.close()
+    if error:
+        return Finding("containment", "error", error)
     if os.geteuid() != 0:
         return Finding("containment", "warning", "without root, all commands run under the agent's account")
     return Finding("containment", "ok", "PID namespaces and kernel timers work")

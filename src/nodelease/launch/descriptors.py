@@ -5,7 +5,13 @@ import os
 import stat
 from typing import NamedTuple
 
-from nodelease.linux import read_file_identity
+from nodelease.linux import (
+    list_proc_directory,
+    open_proc_path,
+    read_file_identity,
+    read_proc_link,
+    read_proc_link_mode,
+)
 
 GONE_ERRORS = (FileNotFoundError, ProcessLookupError)  # The process has exited, or has closed a descriptor.
 
@@ -24,15 +30,15 @@ class PipeEnd(NamedTuple):
 def list_pipe_ends(proc_pid: int) -> list[PipeEnd]:
     """Raise OSError if the process exists and cannot be inspected."""
     try:
-        descriptors = os.listdir(f"/proc/{proc_pid}/fd")
+        descriptors = list_proc_directory(f"{proc_pid}/fd")
     except GONE_ERRORS:
         return []
     ends = []
     for descriptor in descriptors:
         try:
-            name = os.readlink(path := f"/proc/{proc_pid}/fd/{descriptor}")
+            name = read_proc_link(path := f"{proc_pid}/fd/{descriptor}")
             if name.startswith("pipe:") or (name.startswith("/") and _is_named_pipe(path)):
-                mode = os.lstat(path).st_mode  # The link has the descriptor's access mode.
+                mode = read_proc_link_mode(path)  # The link has the descriptor's access mode.
                 is_readable, is_writable = bool(mode & stat.S_IRUSR), bool(mode & stat.S_IWUSR)
                 ends.append(PipeEnd(int(descriptor), name, is_readable, is_writable))
         except GONE_ERRORS:
@@ -43,7 +49,7 @@ def list_pipe_ends(proc_pid: int) -> list[PipeEnd]:
 def _is_named_pipe(path: str) -> bool:
     """Unlike `os.stat`, this does not wait for the server of a file system."""
     try:
-        identity = read_file_identity(descriptor := os.open(path, os.O_PATH))
+        identity = read_file_identity(descriptor := open_proc_path(path, os.O_PATH))
     except OSError as error:
         if error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):
             raise

@@ -15,7 +15,14 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from nodelease.launch.descriptors import GONE_ERRORS, list_pipe_ends
-from nodelease.linux import PF_FORKNOEXEC, STAT_FLAGS, get_status_field, read_process_stat
+from nodelease.linux import (
+    PF_FORKNOEXEC,
+    STAT_FLAGS,
+    get_status_field,
+    list_proc_directory,
+    read_proc_file,
+    read_process_stat,
+)
 from nodelease.protocol.clock import read_clock_s
 
 REMOTE_SHELL_NAME = "nodelease-rsh"  # As /proc shows it.
@@ -178,14 +185,22 @@ def _read_rank_tag(proc_pid: int) -> bytes:
 
 
 def _list_adopted_processes() -> Iterator[tuple[Orphan, int]]:
-    """Yield each with its session id. The caller's parent is the init. /proc may be an outer namespace's."""
+    """Yield each child of the caller's init with its session id. /proc may be an outer namespace's."""
     own_status = _read_file("self/status")
     index = len(get_status_field(own_status, b"NSpid")) - 1
-    for proc_pid in _list_children(int(get_status_field(own_status, b"PPid")[0])):
-        pids = get_status_field(_read_file(f"{proc_pid}/status"), b"NSpid") if index else [b"%d" % proc_pid]
+    init_pids = [1]
+    if index:  # The caller's parent is the supervisor, whose other inits have no children.
+        siblings = _list_children(int(get_status_field(own_status, b"PPid")[0]))
+        init_pids = [each for each in siblings if _read_namespace_pids(each)[index:] == [b"1"]]
+    for proc_pid in [child for init_pid in init_pids for child in _list_children(init_pid)]:
+        pids = _read_namespace_pids(proc_pid) if index else [b"%d" % proc_pid]
         with contextlib.suppress(ProcessLookupError):
             if pids:
                 yield Orphan(pid := int(pids[index]), proc_pid), os.getsid(pid)
+
+
+def _read_namespace_pids(proc_pid: int) -> list[bytes]:
+    return get_status_field(_read_file(f"{proc_pid}/status"), b"NSpid")
 
 
 def is_exiting(proc_pid: int) -> bool:
@@ -222,7 +237,7 @@ def _iterate_tree(proc_pid: int) -> Iterator[int]:
 
 def _list_children(proc_pid: int) -> list[int]:
     with contextlib.suppress(*GONE_ERRORS):
-        paths = [f"{proc_pid}/task/{name}/children" for name in os.listdir(f"/proc/{proc_pid}/task")]
+        paths = [f"{proc_pid}/task/{name}/children" for name in list_proc_directory(f"{proc_pid}/task")]
         return [int(child) for path in paths for child in _read_file(path).split()]
     return []
 
@@ -234,7 +249,5 @@ def _read_stat(proc_pid: int) -> tuple[str, list[bytes]]:
 
 
 def _read_file(path: str) -> bytes:
-    """Unlike `read_proc_file`, it does not take a lack of descriptors or memory for a process's exit."""
-    with contextlib.suppress(*GONE_ERRORS), open(f"/proc/{path}", "rb", buffering=0) as file:
-        return file.readall()
-    return b""
+    """A lack of descriptors or memory is not taken for a process's exit."""
+    return read_proc_file(path, GONE_ERRORS)

@@ -47,7 +47,7 @@ except ChildProcessError:
 
 
 def block_init(cluster, stack):
-    init_pids = find_descendants(cluster.get_pid("node0001"), "nodelease-init")
+    init_pids = find_descendants(cluster.get_pid("node0001"), "nodelease-super")
     command = [sys.executable, "-c", TRACER, str(next(filter(list_children, init_pids)))]
     tracer = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
     stack.callback(tracer.kill)

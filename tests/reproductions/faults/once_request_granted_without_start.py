@@ -24,7 +24,7 @@ def check_status(node_count):
     with start_cluster(node_count) as cluster:
         client = cluster.client
         agent_pid = cluster.get_pid(client.list_nodes()[0].name)
-        pids = wait_until(lambda: find_descendants(agent_pid, "nodelease-init"), "the node had an init")
+        pids = wait_until(lambda: find_descendants(agent_pid, "nodelease-super"), "the node had an init")
         options = {"id": "scan", "nodes": node_count, "deadline_s": DEADLINE_S, "walltime_s": 60}
         with pause_processes(pids):
             answer = client.request_urgent(["touch", "started"], is_once=True, **options)

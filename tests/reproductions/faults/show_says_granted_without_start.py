@@ -23,7 +23,7 @@ def check_status(is_paused):
     with start_cluster(1) as cluster:
         client = cluster.client
         agent_pid = cluster.get_pid(client.list_nodes()[0].name)
-        pids = wait_until(lambda: find_descendants(agent_pid, "nodelease-init"), "the node had an init")
+        pids = wait_until(lambda: find_descendants(agent_pid, "nodelease-super"), "the node had an init")
         options = {"id": "scan", "nodes": 1, "deadline_s": 3, "walltime_s": 60}
         with pause_processes(pids if is_paused else []):
             answer = client.request_urgent(["touch", "started"], **options)

@@ -40,7 +40,7 @@ BUSY_COMMAND = ("sh", "-c", "while ! test -e stop && kill -0 $PPID; do :; done")
 
 def starve_inits(cluster, stack):
     core_indices = {max(os.sched_getaffinity(0))}
-    init_pids = find_descendants(cluster.get_pid("node0001"), "nodelease-init")
+    init_pids = find_descendants(cluster.get_pid("node0001"), "nodelease-super")
     require_setup(init_pids, "the node has no init")
     for _ in range(32):
         process = stack.enter_context(subprocess.Popen(BUSY_COMMAND))

@@ -1,4 +1,4 @@
-"""Looks up the owner's account, which a directory service can block, and makes the init become it."""
+"""Looks up the owner's account, which a directory service can block, and switches the threads to it."""
 
 from collections.abc import Callable
 from functools import partial
@@ -11,17 +11,17 @@ MAX_ACCOUNT_AGE_S = 60.0  # An older early lookup is repeated, because the user'
 
 
 class AccountSwitch:
-    """`on_account` is called once, with the account that this process has just become."""
+    """`on_account` is called once, with the account that the leader has just switched to."""
 
     def __init__(self, threads: CallThreads, on_account: Callable[[Account], None]) -> None:
         self._threads = threads
         self._on_account = on_account
-        self._account: Account | None = None
+        self._account: Account | None = None  # Also after a failed switch, which is final.
         self._user: str | None = None  # Of the grant.
         self._callbacks: list[Callable[[Exception | None], None]] = []
         self._early_account: Account | None = None
         self._looked_up_at_s = 0.0
-        self._is_looking_up = False  # One at a time: setuid waits for every thread, also for a blocked one.
+        self._is_looking_up = False
 
     def look_up_early(self, user: str) -> None:
         """Call it only before the first `require_account`. A failure has no effect."""
@@ -37,11 +37,6 @@ class AccountSwitch:
         self._callbacks.append(callback)
         if not self._is_looking_up:
             self._find_account(user)
-
-    def prepare_thread(self) -> None:
-        """Give the calling thread the capabilities that the switch has given to another."""
-        if self._account is not None:
-            self._account.limit_thread_capabilities()
 
     def _get_early_account(self, user: str) -> Account | None:
         account, is_fresh = self._early_account, read_clock_s() < self._looked_up_at_s + MAX_ACCOUNT_AGE_S
@@ -68,7 +63,12 @@ class AccountSwitch:
         self._is_looking_up = False
         if error is None and not account.error:
             self._account = account
-            account.drop_privileges(may_kill_any_process=True)
+            try:
+                account.switch_thread()
+            except OSError as switch_error:
+                account.error = f"cannot become user={account.user!r}: {switch_error}"
+            else:
+                self._threads.account = account
             self._on_account(account)
         if error is None and account.error:
             error = OSError(account.error)

@@ -57,6 +57,11 @@ class Attempt(Struct, eq=False):
         return max(self.start.time_out_at_s, own_time_s)
 
     @property
+    def has_usage(self) -> bool:
+        """Whether it is a task with processes of its own, whose result shows their CPU time and memory."""
+        return bool(self.start.queue_id) and self.start.command.worker_request is None
+
+    @property
     def has_killed_reader(self) -> bool:
         return self.leftover_wait is not None and self.leftover_wait.has_killed_reader
 

@@ -1,12 +1,11 @@
-"""The threads of an init, for the calls that a file system or a directory service can block.
+"""The threads of a containment, for the calls that a file system or a directory service can block.
 
 One thread, the leader, runs the event loop and makes such a call itself. If the call is still in progress
-when an interval timer expires, a standby thread becomes the leader, and the former leader becomes a standby
-when its call returns. A call that does not block therefore costs no context switch. Only the leader touches
-the init's state. See journal/task-spawn-threads.md.
+when a timer expires, a standby thread becomes the leader, and the former leader becomes a standby when its
+call returns. A call that does not block therefore costs no context switch. Only the leader touches the
+containment's state. See journal/task-spawn-threads.md.
 """
 
-import _thread
 import os
 import signal
 import threading
@@ -16,10 +15,13 @@ from typing import Any
 
 from msgspec import Struct, field
 
-from nodelease.agent.forking import exit_on_error
+from nodelease import linux
+from nodelease.agent.account import Account
+from nodelease.agent.containment.namespaces import ContainmentNamespaces
 
 _TAKEOVER_DELAY_S = 0.01
 _SHORT_TAKEOVER_DELAY_S = 0.001  # While another call is blocked, the next one probably will be too.
+_STOP_DELAY_S = 1e-6
 
 
 class Call(Struct, eq=False):
@@ -39,23 +41,27 @@ class Call(Struct, eq=False):
 
 
 class CallThreads:
-    """SIGCHLD and SIGALRM must be blocked. This process gets SIGCHLD when a blocked call ends.
+    """The creator must call `run_loop`. This process gets SIGCHLD when a blocked call ends.
 
-    `on_takeover` runs on each thread that becomes the leader, and on the main thread at the end of the loop.
+    The threads stay until the loop ends: the exit of one sends the parent-death signal of its children.
     """
 
-    def __init__(self, run_iteration: Callable[[], bool], on_takeover: Callable[[], None]) -> None:
+    def __init__(self, run_iteration: Callable[[], bool], namespaces: ContainmentNamespaces) -> None:
+        self.account: Account | None = None  # The leader has switched to it, and so does each later one.
         self._run_iteration = run_iteration
-        self._on_takeover = on_takeover
+        self._namespaces = namespaces
         self._queued_calls: deque[Call] = deque()
         self._current_call: Call | None = None
         self._blocked_calls: list[Call] = []
-        self._standby_threads: list[int] = []
-        self._stopped_threads: set[int] = set()
-        self._main_thread = threading.get_ident()
-        self._stop_lock = threading.Lock()
-        self.unused_standby = 0  # A standby thread that has never been the leader, if any.
-        self._create_standby_thread()
+        self._standby_count = 0
+        self._is_ended = False
+        self._timer = linux.IntervalTimer()
+        self._thread_count, self._thread_count_lock = 1, threading.Lock()
+        try:
+            self._create_standby_thread()
+        except OSError:
+            self._timer.close()
+            raise
 
     @property
     def has_blocked_calls(self) -> bool:
@@ -72,49 +78,30 @@ class CallThreads:
         self.submit_call(Call(function, lambda call: on_done(call.result, call.error)))
 
     def run_loop(self) -> None:
-        """Return on the main thread after `run_iteration` has returned False, which needs no blocked call."""
-        if self._lead_loop():
-            self._run_standby()
-            self._on_takeover()
+        """Return after `run_iteration` has returned False on any thread."""
+        self._lead_loop()
+        self._run_standby()
 
     def finish_blocked_calls(self) -> None:
         for call in [call for call in self._blocked_calls if call.is_done]:
             self._blocked_calls.remove(call)
-            self._standby_threads.append(call.thread_id)
+            self._standby_count += 1
             call.on_done(call)
 
-    def stop_standby_threads(self) -> None:
-        """The exit of a thread sends the parent-death signal of the commands that it has started."""
-        for thread in [each for each in self._standby_threads if each != self._main_thread]:
-            self._stop_thread(thread)
-
-    def stop_unused_standby(self) -> None:
-        """It has started no command, so it may exit at any time. The next call creates another."""
-        self._stop_thread(self.unused_standby)
-
-    def _stop_thread(self, thread: int) -> None:
-        if thread == self.unused_standby:
-            self.unused_standby = 0
-        self._standby_threads.remove(thread)
-        with self._stop_lock:  # The thread must not exit before `pthread_kill` has used its id.
-            self._stopped_threads.add(thread)
-            signal.pthread_kill(thread, signal.SIGALRM)
-
-    def _lead_loop(self) -> bool:
-        """Return True if another thread has taken over, and False at the end of the loop."""
+    def _lead_loop(self) -> None:
+        """Return when another thread has taken over, or at the end of the loop."""
         while True:
             if self._queued_calls:
                 if not self._make_call(self._queued_calls.popleft()):
-                    return True
+                    return
             elif not self._run_iteration():
-                for thread in list(self._standby_threads):
-                    self._stop_thread(thread)
-                return False
+                self._is_ended = True
+                return
 
     def _make_call(self, call: Call) -> bool:
         """Return whether this thread is still the leader."""
         try:
-            if not self._standby_threads:
+            if self._standby_count <= 0:
                 self._create_standby_thread()
             if call.prepare is not None and not call.prepare():
                 return True
@@ -122,51 +109,45 @@ class CallThreads:
             call.error = error
             call.on_done(call)
             return True
-        delay_s = _SHORT_TAKEOVER_DELAY_S if self._blocked_calls else _TAKEOVER_DELAY_S
-        signal.setitimer(signal.ITIMER_REAL, delay_s, delay_s)  # A stopped thread may consume one signal.
+        self._timer.set_interval(_SHORT_TAKEOVER_DELAY_S if self._blocked_calls else _TAKEOVER_DELAY_S)
         call.thread_id, self._current_call = threading.get_ident(), call
         try:
-            call.result = call.function()
+            call.result = (
+                call.function() if self.account is None else self.account.call_as_user(call.function)
+            )
         except Exception as error:
             call.error = error
         is_leader = call.leader_lock.acquire(blocking=False)
         call.is_done = True
         if is_leader:
-            signal.setitimer(signal.ITIMER_REAL, 0)
+            self._timer.set_interval(0)
             call.on_done(call)
         else:
             os.kill(os.getpid(), signal.SIGCHLD)
         return is_leader
 
     def _run_standby(self) -> None:
-        """Return when this thread is stopped, or has ended the loop."""
-        thread = threading.get_ident()
-        while signal.sigwait({signal.SIGALRM}):
-            call = self._current_call
-            with self._stop_lock:
-                if thread in self._stopped_threads:
-                    self._stopped_threads.remove(thread)  # A later thread may get its id.
-                    return
-            # A former leader is no standby until `finish_blocked_calls` has seen the end of its call.
-            if call is None or thread not in self._standby_threads:
-                continue
-            if call.leader_lock.acquire(blocking=False):
-                signal.setitimer(signal.ITIMER_REAL, 0)
-                self._standby_threads.remove(thread)
-                if thread == self.unused_standby:
-                    self.unused_standby = 0
+        while not self._is_ended:
+            self._timer.wait_for_expiry()
+            if (call := self._current_call) is not None and call.leader_lock.acquire(blocking=False):
+                self._timer.set_interval(0)
+                self._standby_count -= 1
                 self._blocked_calls.append(call)
                 call.is_blocked = True
-                self._on_takeover()
+                self._namespaces.prepare_thread()
+                if self.account is not None:
+                    self.account.switch_thread()
                 if call.on_blocked is not None:
                     call.on_blocked(call)
-                if not self._lead_loop():
-                    return
+                self._lead_loop()
+        with self._thread_count_lock:
+            self._thread_count -= 1
+            if self._thread_count:
+                self._timer.set_timeout(_STOP_DELAY_S)  # Each thread wakes the next.
+            else:
+                self._timer.close()
 
     def _create_standby_thread(self) -> None:
-        """`threading.Thread` would wait until the thread has had a core, and cost more than the thread."""
-        try:
-            self.unused_standby = _thread.start_new_thread(exit_on_error, (self._run_standby,))
-        except RuntimeError as error:
-            raise OSError(f"{error}: the limit of processes or memory is reached") from None
-        self._standby_threads.append(self.unused_standby)
+        self._namespaces.start_thread(self._run_standby)
+        self._standby_count += 1
+        self._thread_count += 1

@@ -1,9 +1,9 @@
 """Limits of memory and cores, in a delegated cgroup v2 subtree. See journal/cgroups.md.
 
-    ROOT/agent                     the agent, its keepers, copiers and hooks
+    ROOT/agent                     the agent, its keeper, copiers and hooks
     ROOT/commands                  limited to the machine's memory less `reserved_memory_mb`
-    ROOT/commands/ID.init          the init of containment ID, and the ranks of a run
-    ROOT/commands/ID.TAG           one attempt or worker
+    ROOT/commands/supervisor       the supervisor, its inits, and the ranks of a run
+    ROOT/commands/ID.TAG           one attempt or worker of containment ID
 
 Root keeps the ownership of the files, so a command under another account cannot change its limits.
 """
@@ -93,19 +93,25 @@ def _compute_command_bytes(root: Path, reserved_memory_mb: int | None) -> int:
     return total_bytes - reserved_memory_mb * 2**20
 
 
-class ContainmentCgroups:
-    """An init's cgroups. Create it in the init while that is a spare, because a migration is slow."""
+class SupervisorCgroup:
+    """The calling process enters it."""
 
-    def __init__(self, tree: CgroupTree, containment_id: str) -> None:
-        self._tree, self._containment_id = tree, containment_id
+    def __init__(self, tree: CgroupTree) -> None:
+        self.tree, self.path = tree, tree.commands_path / "supervisor"
+        self.path.mkdir(exist_ok=True)
+        (self.path / "cpu.weight").write_text(str(_MAX_CPU_WEIGHT))
+        (self.path / "cgroup.procs").write_text("0")
+        # A thread that has switched to an account cannot open this file.
+        self.oom_score_descriptor = os.open("/proc/self/oom_score_adj", os.O_RDWR)
+        self.oom_score = os.read(self.oom_score_descriptor, 16)
+
+
+class ContainmentCgroups:
+    """The cgroups of one containment's attempts."""
+
+    def __init__(self, parent: SupervisorCgroup, containment_id: str) -> None:
+        self._parent, self._tree, self._containment_id = parent, parent.tree, containment_id
         self._tags: set[int] = set()  # Those that have a cgroup.
-        self._init_path = self._get_path("init")
-        self._init_path.mkdir()
-        (self._init_path / "cpu.weight").write_text(str(_MAX_CPU_WEIGHT))
-        (self._init_path / "cgroup.procs").write_text("0")
-        # The init cannot open this file any more once it has changed its account.
-        self._oom_score_descriptor = os.open("/proc/self/oom_score_adj", os.O_RDWR)
-        self._own_oom_score = os.read(self._oom_score_descriptor, 16)
 
     @contextlib.contextmanager
     def enter_attempt(self, tag: int, limits: ResourceLimits | None) -> Iterator[None]:
@@ -120,13 +126,13 @@ class ContainmentCgroups:
             except OSError as error:  # Without an error number, it counts as the node's fault.
                 raise OSError(f"cannot create a cgroup: {error}") from None
         os.write(
-            self._oom_score_descriptor,
+            self._parent.oom_score_descriptor,
             _LIMITED_OOM_SCORE if limits and limits.memory_mb else _UNLIMITED_OOM_SCORE,
         )
         try:
             yield
         finally:
-            os.write(self._oom_score_descriptor, self._own_oom_score)
+            os.write(self._parent.oom_score_descriptor, self._parent.oom_score)
             if limits is not None:
                 self._leave_attempt(path, limits)
 
@@ -160,7 +166,7 @@ class ContainmentCgroups:
             values |= {"memory.swap.max": 0, "memory.max": limits.memory_mb * 2**20}
         try:
             with linux.raise_capability(linux.CAP_DAC_OVERRIDE):
-                (self._init_path / "cgroup.procs").write_text("0")
+                (self._parent.path / "cgroup.procs").write_text("0")
                 for name, value in values.items():
                     with contextlib.suppress(FileNotFoundError):  # The kernel was built without that limit.
                         descriptor = os.open(path / name, os.O_WRONLY)
@@ -169,5 +175,5 @@ class ContainmentCgroups:
         except OSError as error:
             _logger.warning("cannot apply %s: %s", limits, error)
 
-    def _get_path(self, name: int | str) -> Path:
-        return self._tree.commands_path / f"{self._containment_id}.{name}"
+    def _get_path(self, tag: int) -> Path:
+        return self._tree.commands_path / f"{self._containment_id}.{tag}"

@@ -12,6 +12,8 @@ from nodelease.agent.output.staging import CopyJob, UnsavedFiles
 from nodelease.protocol.attempts import AttemptId, Outcome, OutputChunk
 from nodelease.protocol.message import Message
 
+CONTAINMENT_ID_LENGTH = 16
+
 _LENGTH = struct.Struct("!I")
 _RECEIVE_BYTES = 2**16
 
@@ -71,12 +73,18 @@ class OutputStaged(Message):
     job: CopyJob
 
 
-class StrictModeEntered(Message):
-    """The last message of an init that does not exit by itself; see emptiness.py."""
+class ContainmentCreated(Message):
+    """The first message, and with an `error` the only one."""
+
+    error: str
 
 
-AgentToInit = ContainmentEffect | ReadAttemptOutput | LookUpAccount | CheckExits
-InitToAgent = (
+class ContainmentEmptied(Message):
+    """The last message: the supervisor has reaped the init, and serves the next containment."""
+
+
+AgentToSupervisor = ContainmentEffect | ReadAttemptOutput | LookUpAccount | CheckExits
+SupervisorToAgent = (
     RankStarted
     | RankOutputFailed
     | AttemptEnded
@@ -87,8 +95,8 @@ InitToAgent = (
     | OutputChunk
     | CheckExits
 )
-INIT_DECODER = msgspec.msgpack.Decoder(AgentToInit)
-AGENT_DECODER = msgspec.msgpack.Decoder(InitToAgent | StrictModeEntered)
+SUPERVISOR_DECODER = msgspec.msgpack.Decoder(AgentToSupervisor)
+AGENT_DECODER = msgspec.msgpack.Decoder(SupervisorToAgent | ContainmentCreated | ContainmentEmptied)
 
 
 def encode_frame(message: object) -> bytes:
@@ -109,10 +117,6 @@ class Channel:
 
     def enqueue(self, message: object) -> None:
         self._unsent += encode_frame(message)
-
-    def copy_unsent(self, last_message: Message) -> bytes:
-        """Return the bytes that `flush` would send, followed by `last_message`."""
-        return bytes(self._unsent) + encode_frame(last_message)
 
     def flush(self) -> bool:
         """Return whether nothing is left to send. Messages to a dead peer are dropped."""

@@ -33,21 +33,16 @@ class Deletions:
         """Whether the agent's exit would cancel a deletion. A running `rm` outlives the agent."""
         return bool(self._pending)
 
-    def start_deletion(self, paths: Sequence[str], mount_namespace: int | None = None) -> None:
-        """It closes the descriptor `mount_namespace` first. That frees the tmpfs, which can take seconds."""
+    def start_deletion(self, paths: Sequence[str]) -> None:
         self._pending.add(key := object())
         try:
             # `threading.Thread.start` would wait until the new thread has had a core.
-            _thread.start_new_thread(self._delete_paths, (key, paths, mount_namespace))
+            _thread.start_new_thread(self._delete_paths, (key, paths))
         except RuntimeError:  # The limit of processes or memory is reached.
-            self._delete_paths(key, paths, mount_namespace, may_start_process=False)
+            self._delete_paths(key, paths, may_start_process=False)
 
-    def _delete_paths(
-        self, key: object, paths: Sequence[str], mount_namespace: int | None, may_start_process: bool = True
-    ) -> None:
+    def _delete_paths(self, key: object, paths: Sequence[str], may_start_process: bool = True) -> None:
         try:
-            if mount_namespace is not None:
-                os.close(mount_namespace)
             if not (paths := [path for path in paths if not _delete_small_tree(path)]):
                 return
             if not may_start_process:

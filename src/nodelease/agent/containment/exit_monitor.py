@@ -23,8 +23,8 @@ def read_anonymous_memory_kib() -> int:
 class ExitMonitor:
     """`baseline_kib` is the `read_anonymous_memory_kib` of the empty node."""
 
-    def __init__(self, init_pid: int, baseline_kib: int, now_s: float) -> None:
-        self._init_pid = init_pid
+    def __init__(self, supervisor_pid: int, baseline_kib: int, now_s: float) -> None:
+        self._supervisor_pid = supervisor_pid
         self._baseline_kib = baseline_kib
         self._start_s = now_s
         self._start_kib = read_anonymous_memory_kib()
@@ -45,5 +45,5 @@ class ExitMonitor:
         return ExitProgress(remaining_kib / freed_kib * (now_s - self._start_s))
 
     def _read_cpu_times(self) -> dict[int, float]:
-        pids = iterate_descendants(self._init_pid)
+        pids = iterate_descendants(self._supervisor_pid)
         return {pid: time_s for pid in pids if (time_s := read_cpu_time_s(pid))}

@@ -1,31 +1,27 @@
-"""The parent of an init. It holds the kernel timer, which the kernel would not deliver to the init itself.
+"""The parent of the supervisor. It holds the kernel timer, which the kernel would not deliver to a process 1.
 
-The death of the agent or the expiry of the timer kills the keeper, the death of the keeper kills the init,
-and the death of the init kills every process in its PID namespace. A keeper has one init at a time, and
-creates the next on request, which saves a fork and an exit of the agent's address space for each grant.
+The death of the agent or the expiry of the timer kills the keeper, the death of the keeper kills the
+supervisor, and the death of the supervisor kills every process of the node's grants.
 """
 
 import contextlib
-import math
 import os
 import socket
 import struct
 from pathlib import Path
 
 from nodelease import linux
-from nodelease.agent.containment.init import run_init
-from nodelease.agent.containment.init_timer import InitTimer
+from nodelease.agent.containment.channel import CONTAINMENT_ID_LENGTH
+from nodelease.agent.containment.kill_timers import KillTimers
 from nodelease.agent.containment.settings import ContainmentSettings
+from nodelease.agent.containment.supervisor import run_supervisor
 from nodelease.agent.forking import fork_detached_child, run_and_exit
 from nodelease.agent.process_tags import set_daemon_tag
 
-# The agent sends deadlines, and the id of a new containment with the socket of its init. The keeper answers
-# the latter with the init's pid in decimal, or with an error message. It answers each deadline but the
-# first of a containment with `DEADLINE_APPLIED`.
-DEADLINE_APPLIED = b"\0"
-CONTAINMENT_ID_LENGTH = 16
-# The arguments of `InitTimer.set_deadlines`, padded to more than `CONTAINMENT_ID_LENGTH`.
-DEADLINE_FORMAT = struct.Struct("ddx")
+# The agent first sends the socket of the supervisor. The keeper answers with the supervisor's pid in decimal,
+# or with an error message. Each further packet has the arguments of `KillTimers.set_deadlines`, the id of the
+# containment, and a number. The keeper returns that number in decimal, unless it is 0.
+DEADLINE_FORMAT = struct.Struct(f"dd{CONTAINMENT_ID_LENGTH}sQ")
 
 
 def fork_keeper(settings: ContainmentSettings, agent_socket: socket.socket) -> int:
@@ -43,49 +39,43 @@ def _run_keeper(settings: ContainmentSettings, agent_pid: int, agent_socket: soc
         os.setsid()
     try:
         set_daemon_tag(settings.daemon_tag)
-        timer = InitTimer(settings.daemon_tag)
-        init_pid, init_socket, is_armed = 0, None, False
-        while timer.wait_for_packet(agent_socket, init_pid):
-            packet, descriptors, _, _ = socket.recv_fds(agent_socket, DEADLINE_FORMAT.size, 1)
-            if not packet:
-                return
-            if len(packet) == CONTAINMENT_ID_LENGTH:
-                timer.set_deadlines(math.inf, math.inf)
-                if init_socket is not None:
-                    init_socket.close()
-                    # Only now, so that the pid stays valid for as long as the agent may need it.
-                    os.waitpid(init_pid, 0)
-                    linux.reset_child_pid_namespace()
-                _unshare_pid_namespace()
-                linux.bind_to_parent(agent_pid)
-                init_pid, init_socket = _fork_init(settings, agent_socket, descriptors[0], packet.decode())
-                is_armed = False
-                agent_socket.send(str(init_pid).encode())
-            elif not timer.is_postponed:  # The commands are stopped, so no extension may be confirmed.
-                timer.set_deadlines(*DEADLINE_FORMAT.unpack(packet))
-                if init_socket is not None and not is_armed:
-                    is_armed = True
-                    init_socket.send(b"\0")
-                else:
-                    agent_socket.send(DEADLINE_APPLIED)
+        timers = KillTimers(settings.daemon_tag)
+        _unshare_pid_namespace()
+        linux.bind_to_parent(agent_pid)
+        supervisor_pid, supervisor_socket = _fork_supervisor(settings, agent_socket)
     except OSError as error:
         with contextlib.suppress(ConnectionError):
             agent_socket.send(str(error).encode())
+        return
+    with contextlib.suppress(ConnectionError):
+        agent_socket.send(b"%d" % supervisor_pid)
+        armed_id = b""
+        while timers.wait_for_packet(agent_socket, supervisor_pid):
+            if not (packet := agent_socket.recv(DEADLINE_FORMAT.size)):
+                return
+            kill_at_s, extension_end_s, containment_id, number = DEADLINE_FORMAT.unpack(packet)
+            if timers.is_postponed and containment_id == armed_id:
+                continue  # The commands are stopped, so no extension may be confirmed.
+            timers.set_deadlines(kill_at_s, extension_end_s)
+            if number:
+                agent_socket.send(b"%d" % number)
+            if containment_id != armed_id:  # It starts nothing before this, so nothing without the answer.
+                supervisor_socket.send(armed_id := containment_id)
 
 
-def _fork_init(
-    settings: ContainmentSettings, agent_socket: socket.socket, init_descriptor: int, containment_id: str
-) -> tuple[int, socket.socket]:
-    """Return the pid of an init that is ready, and the socket by which it sees that the keeper lives."""
-    own_end, init_end = socket.socketpair()
-    os.set_inheritable(init_descriptor, False)
-    with init_end, socket.socket(fileno=init_descriptor) as init_socket:
+def _fork_supervisor(settings: ContainmentSettings, agent_socket: socket.socket) -> tuple[int, socket.socket]:
+    """Return the pid of a supervisor that is ready, and the socket by which it sees that the keeper lives."""
+    if (descriptor := linux.receive_descriptor(agent_socket, 1)[1]) is None:
+        raise OSError("the keeper has not received the supervisor's socket")
+    own_end, supervisor_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    with supervisor_end, socket.socket(fileno=descriptor) as request_socket:
         if (pid := os.fork()) == 0:
             own_end.close()
             agent_socket.close()
-            run_and_exit(lambda: run_init(settings, containment_id, init_socket, init_end))
+            run_and_exit(lambda: run_supervisor(settings, request_socket, supervisor_end))
     if not own_end.recv(1):
-        raise OSError("the init failed at its start; its error is in the agent's log")
+        os.waitpid(pid, 0)
+        raise OSError("the supervisor failed at its start; its error is in the agent's log")
     return pid, own_end
 
 

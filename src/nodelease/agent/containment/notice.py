@@ -11,8 +11,8 @@ from nodelease.agent.containment.process_table import (
     read_thread_states,
     send_signal,
 )
+from nodelease.agent.containment.reaper import Reaper
 from nodelease.agent.containment.recipients import Selection, select_recipients
-from nodelease.agent.containment.supervisor import Supervisor
 from nodelease.agent.effects import SignalProcesses
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import POOL_VARIABLE, SignalTarget
@@ -29,20 +29,20 @@ class Notice:
     is empty.
     """
 
-    def __init__(self, command: SignalProcesses, supervisor: Supervisor, table: ProcessTable) -> None:
+    def __init__(self, command: SignalProcesses, reaper: Reaper, table: ProcessTable) -> None:
         self.stopping_pids: set[int] = set()  # Main processes that have been sent SIGSTOP, and no signal yet.
         self._command = command
-        self._supervisor = supervisor
+        self._reaper = reaper
         self._process_table = table
-        for attempt in list(supervisor.attempts.values()):
-            if not supervisor.has_executed(attempt):
-                supervisor.kill_attempt(attempt, "reclaimed")
-            elif attempt.pid in supervisor.running:
+        for attempt in list(reaper.attempts.values()):
+            if not reaper.has_executed(attempt):
+                reaper.kill_attempt(attempt, "reclaimed")
+            elif attempt.pid in reaper.running:
                 send_signal(attempt.pid, signal.SIGSTOP)
                 self.stopping_pids.add(attempt.pid)
         self._processes = {} if command.target == "main" else self._group_processes()
         self.timeout_at_s = read_clock_s() + STOP_TIMEOUT_S
-        supervisor.on_child_change = self._handle_child_change
+        reaper.on_child_change = self._handle_child_change
 
     def handle_timeout(self) -> None:
         """A runnable process will stop or exit once it gets a core, so the wait for it continues."""
@@ -50,7 +50,7 @@ class Notice:
         self.timeout_at_s = read_clock_s() + STOP_TIMEOUT_S
 
     def finish(self) -> None:
-        self._supervisor.on_child_change = None
+        self._reaper.on_child_change = None
         self._signal_unstopped_processes(may_wait=False)
 
     def _signal_unstopped_processes(self, *, may_wait: bool) -> None:
@@ -73,7 +73,7 @@ class Notice:
     def _group_processes(self) -> dict[int | None, list[Process]]:
         """Return the processes by attempt tag."""
         processes: dict[int | None, list[Process]] = {}
-        running = self._supervisor.running
+        running = self._reaper.running
         for process in self._process_table.list_processes():
             attempt = running.get(process.pid) or running.get(process.group_id)
             tag = self._process_table.get_attempt_tag(process.proc_pid) if attempt is None else attempt.tag
@@ -82,15 +82,15 @@ class Notice:
 
     def _signal_attempt(self, main_pid: int) -> None:
         """Signal and continue one attempt, and await the processes that may write a checkpoint after it."""
-        attempt, command = self._supervisor.running.get(main_pid), self._command
-        if attempt is None or attempt.kill_kind or self._supervisor.collect_answer(attempt):
+        attempt, command = self._reaper.running.get(main_pid), self._command
+        if attempt is None or attempt.kill_kind or self._reaper.collect_answer(attempt):
             send_signal(main_pid, signal.SIGCONT)  # A worker that has answered.
             return
         pids, awaited_pids = self._select_pids(attempt)
         if not command.is_warning and pids:
-            attempt.signal_kind = "reclaimed"
+            attempt.signal_kind, attempt.usage.is_peak_complete = "reclaimed", False
         elif command.is_warning and set(pids) - {main_pid}:
-            self._supervisor.interrupt_ranks()
+            self._reaper.interrupt_ranks()
         if command.signal_number in _STOP_SIGNALS:
             send_signal(main_pid, signal.SIGCONT)
         if self._get_target(attempt) == "main":
@@ -100,7 +100,7 @@ class Notice:
                 send_signal(pid, command.signal_number)
         if command.signal_number not in _STOP_SIGNALS:
             send_signal(main_pid, signal.SIGCONT)
-        self._supervisor.await_processes(attempt, awaited_pids, command.kill_at_s)
+        self._reaper.await_processes(attempt, awaited_pids, command.kill_at_s)
 
     def _get_target(self, attempt: Attempt) -> SignalTarget:
         """A worker would report the work of its signalled children as finished."""

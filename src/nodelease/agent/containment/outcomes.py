@@ -30,8 +30,9 @@ class OutcomeWriter:
         pipes: OutputPipes,
         attempts: dict[AttemptId, Attempt],
         cgroups: ContainmentCgroups | None,
+        oom_kills: SharedOomKills,
     ) -> None:
-        self.oom_kills = SharedOomKills()
+        self.oom_kills = oom_kills
         self._cgroups = cgroups
         self.checkpoint_pipe: CheckpointPipe | None = None
         self._spool = spool

@@ -110,7 +110,7 @@ class OutputPipes:
     def close(self) -> None:
         if self._rank_log.file is not None:
             self._rank_log.file.close()
-        self._staging.close()
+        self._staging.close_disk()
 
     def _open_pipe(self, attempt: Attempt, capture: OutputCapture) -> int:
         require_free_descriptors()

@@ -1,27 +1,28 @@
-"""Creates the containments of an agent: one for each grant, ahead of time and under a reused keeper."""
+"""Keeps a supervisor alive, and has it create the containment of the next grant ahead of time."""
 
 import asyncio
 from collections.abc import Callable
 
-from nodelease.agent.containment.channel import InitToAgent, LookUpAccount
-from nodelease.agent.containment.init_handle import Containment
+from nodelease.agent.containment.channel import LookUpAccount, SupervisorToAgent
+from nodelease.agent.containment.handle import Containment
 from nodelease.agent.containment.settings import ContainmentSettings
+from nodelease.agent.containment.supervisor_handle import SupervisorHandle
 from nodelease.agent.holder_exit import poll_until
-from nodelease.agent.ownership import CLOSE_TIMEOUT_S
+from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_DEFERRAL_S
 
 _RETRY_INTERVAL_S = 1.0
 
 
 class ContainmentPool:
-    """`on_end` is called for each containment that `take_containment` has returned.
+    """`on_end` is called for each containment that `take_containment` has returned, before the next is taken.
 
-    `on_error_change` follows `error`.
+    `on_error_change` follows `error`. The caller must be a child subreaper.
     """
 
     def __init__(
         self,
         settings: ContainmentSettings,
-        on_messages: Callable[[list[InitToAgent]], None],
+        on_messages: Callable[[list[SupervisorToAgent]], None],
         on_end: Callable[[Containment], None],
         on_task_done: Callable[[asyncio.Task[None]], None],
         on_error_change: Callable[[], None],
@@ -33,9 +34,11 @@ class ContainmentPool:
         self._on_messages = on_messages
         self._on_end = on_end
         self._on_task_done = on_task_done
+        self._supervisor: SupervisorHandle | None = None
         self._spare: Containment | None = None
-        self._spare_timer: asyncio.TimerHandle | None = None
-        self._ended: list[Containment] = []  # Their keepers may be alive.
+        self._taken: Containment | None = None
+        self._ended: list[Containment] = []  # Not yet released.
+        self._deferral_timer: asyncio.TimerHandle | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
 
@@ -50,11 +53,9 @@ class ContainmentPool:
 
     def take_containment(self, spare_delay_s: float) -> Containment:
         """The next spare is created after `spare_delay_s`."""
-        containment, self._spare = self._spare or self._create_containment(), None
-        if self._spare_timer is not None:
-            self._spare_timer.cancel()
-        self._spare_timer = asyncio.get_running_loop().call_later(spare_delay_s, self._create_spare)
-        return containment
+        self._taken, self._spare = self._spare or self._create_containment(), None
+        self._defer_work(spare_delay_s)
+        return self._taken
 
     def look_up_account(self, user: str) -> None:
         """Have the spare look up the account of its probable owner."""
@@ -62,20 +63,33 @@ class ContainmentPool:
             self._spare.send(LookUpAccount(user))
 
     async def close(self) -> None:
-        """Kill the spare and the unused keepers, and wait for the containment that is closing."""
+        """Wait for the containment that is closing, and kill the supervisor."""
         self._is_closed = True
         if self._retry_task is not None:
             self._retry_task.cancel()
-        for containment in (self._spare, *self._ended):
-            if containment is not None:
-                containment.kill()
-        if self._tasks:
-            await asyncio.wait(self._tasks, timeout=2 * CLOSE_TIMEOUT_S)
+        if self._taken is not None:
+            await asyncio.wait([self._taken.task], timeout=2 * CLOSE_TIMEOUT_S)
+        if self._supervisor is not None:
+            self._supervisor.kill()
+        if self._tasks and self._taken is None:
+            await asyncio.wait(self._tasks, timeout=CLOSE_TIMEOUT_S)
+        self._run_deferred_work()
         deletions = self._settings.namespaces.storage.deletions
         await poll_until(lambda: not deletions.is_pending, CLOSE_TIMEOUT_S)
 
-    def _create_spare(self) -> None:
-        if not self._is_closed and self._spare is None:
+    def _defer_work(self, delay_s: float) -> None:
+        if self._deferral_timer is not None:
+            self._deferral_timer.cancel()
+        self._deferral_timer = asyncio.get_running_loop().call_later(delay_s, self._run_deferred_work)
+
+    def _run_deferred_work(self) -> None:
+        """No handoff waits for it."""
+        if self._supervisor is not None and self._taken is None:
+            self._supervisor.clear_deadline()
+        while self._ended:
+            self._ended.pop().release()
+        is_retrying = self._retry_task is not None and not self._retry_task.done()
+        if not self._is_closed and not is_retrying and self._spare is None:
             self._spare = self._create_containment()
 
     async def _retry_spare(self) -> None:
@@ -89,15 +103,23 @@ class ContainmentPool:
                 return
             await asyncio.sleep(_RETRY_INTERVAL_S)
 
+    def _get_supervisor(self) -> SupervisorHandle:
+        if self._is_closed:
+            raise OSError("the agent is shutting down")
+        if self._supervisor is None or self._supervisor.is_killed:
+            self._supervisor = SupervisorHandle(self._settings)
+            self._add_task(self._supervisor.task)
+        return self._supervisor
+
     def _create_containment(self) -> Containment:
-        keeper = None
-        while self._ended and keeper is None:
-            keeper = self._ended.pop().take_keeper()
-        containment = Containment(self._settings, self._on_messages, self._handle_end, keeper)
-        self._tasks.add(containment.task)
-        containment.task.add_done_callback(self._tasks.discard)
-        containment.task.add_done_callback(self._on_task_done)
+        containment = Containment(self._settings, self._get_supervisor, self._on_messages, self._handle_end)
+        self._add_task(containment.task)
         return containment
+
+    def _add_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        task.add_done_callback(self._on_task_done)
 
     def _handle_end(self, containment: Containment) -> None:
         if (
@@ -107,10 +129,12 @@ class ContainmentPool:
         ):
             self._retry_task = asyncio.create_task(self._retry_spare())
             self._retry_task.add_done_callback(self._on_task_done)
+        self._ended.append(containment)
+        self._defer_work(MAX_DEFERRAL_S)
         if containment is self._spare:
             self._spare = None
             return
-        if self._is_closed:
-            containment.kill()
-        self._ended = [*(ended for ended in self._ended if not ended.task.done()), containment]
+        self._taken = None
+        if self._supervisor is not None:
+            self._supervisor.clear_deadline(within_s=2 * MAX_DEFERRAL_S)
         self._on_end(containment)

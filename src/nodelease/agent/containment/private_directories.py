@@ -60,22 +60,22 @@ class DirectoryStorage:
             prefixes, f"{run_directory.resolve()}/{name}", unmounted_prefix or f"{_DEFAULT_TMPDIR}/{name}"
         )
 
-    def create_unmounted_tmpdir(self, containment_id: str) -> str:
+    def create_unmounted_tmpdir(self, containment_id: str, resources: contextlib.ExitStack) -> str:
         """Return the TMPDIR of a containment that has no private directory."""
         parent = self.unmounted_prefix + containment_id
         try:
             os.mkdir(parent, 0o700)
-            _lock_directory(parent)
+            _lock_directory(parent, resources)
             os.chmod(parent, 0o711)
             return _create_sticky_directory(f"{parent}/0")
         except OSError as error:
             _logger.warning("cannot create %s, so TMPDIR is %s: %s", parent, _DEFAULT_TMPDIR, error)
             return _DEFAULT_TMPDIR
 
-    def delete_files(self, containment_id: str, mount_namespace: int | None) -> None:
-        """Start the deletion for a containment whose processes are dead, and close `mount_namespace`."""
+    def delete_files(self, containment_id: str) -> None:
+        """Start the deletion for a containment whose processes are dead."""
         paths = _select_own_paths(prefix + containment_id for prefix in self._list_prefixes())
-        self.deletions.start_deletion(paths, mount_namespace)
+        self.deletions.start_deletion(paths)
 
     def delete_predecessor_files(self) -> None:
         """Start the deletion of what an earlier agent left. Call it before the first containment."""
@@ -91,23 +91,28 @@ class DirectoryStorage:
 class PrivateDirectories:
     """Mounts them. It needs CAP_SYS_ADMIN permitted, and a mount namespace that propagates no mount."""
 
-    def __init__(self, storage: DirectoryStorage, containment_id: str, paths: PrivatePaths) -> None:
+    def __init__(
+        self,
+        storage: DirectoryStorage,
+        containment_id: str,
+        paths: PrivatePaths,
+        resources: contextlib.ExitStack,
+    ) -> None:
         """`paths` has at least one directory."""
         directories = paths.directories
         self.tmpdir = f"{directories[0]}/{_TMPDIR_ENTRY}"
         self._shared_entries = paths.shared_entries
         self._mounted_files: dict[Entry, linux.FileIdentity] = {}
         # Every source is opened before the first mount, which may cover it.
-        self._machine_descriptors = {directory: os.open(directory, _PATH_FLAGS) for directory in directories}
+        self._machine_descriptors = {each: _open_path(each, _PATH_FLAGS, resources) for each in directories}
         prefixes = {directory: storage.path_prefixes[directory] for directory in directories}
         prefixes[self.tmpdir] = next(filter(None, prefixes.values()), storage.run_directory_prefix)
-        sources = _create_sources(prefixes, containment_id)
+        sources = _create_sources(prefixes, containment_id, resources)
         for directory in prefixes:
             if directory == self.tmpdir:
                 os.mkdir(directory)
             if (source := sources.get(directory)) is not None:
-                linux.bind_mount(f"/proc/self/fd/{source}", directory)
-                os.close(source)
+                linux.bind_descriptors(source, _open_path(directory, _PATH_FLAGS, resources))
             else:
                 usage = os.statvfs(directory)
                 linux.mount_file_system(
@@ -146,7 +151,7 @@ class PrivateDirectories:
             # By descriptor, so that a task cannot redirect the mount with a symbolic link. A link is mounted
             # too: a copy would have another owner, and `fs.protected_symlinks` would not apply to it.
             stack.callback(os.close, mount_point := os.open(target, _PATH_FLAGS))
-            linux.bind_mount(f"/proc/self/fd/{source}", f"/proc/self/fd/{mount_point}")
+            linux.bind_descriptors(source, mount_point)
             self._mounted_files[entry] = identity
 
 
@@ -160,9 +165,14 @@ def _select_own_paths(paths: Iterable[str]) -> list[str]:
     return own_paths
 
 
-def _lock_directory(path: str) -> None:
+def _open_path(path: str, flags: int, resources: contextlib.ExitStack) -> int:
+    resources.callback(os.close, descriptor := os.open(path, flags))
+    return descriptor
+
+
+def _lock_directory(path: str, resources: contextlib.ExitStack) -> None:
     """The descriptor stays open: systemd-tmpfiles deletes no old files in a locked directory."""
-    fcntl.flock(os.open(path, os.O_RDONLY | os.O_DIRECTORY), fcntl.LOCK_SH)
+    fcntl.flock(_open_path(path, os.O_RDONLY | os.O_DIRECTORY, resources), fcntl.LOCK_SH)
 
 
 def _create_sticky_directory(path: str) -> str:
@@ -171,17 +181,20 @@ def _create_sticky_directory(path: str) -> str:
     return path
 
 
-def _create_sources(prefixes: dict[str, str | None], containment_id: str) -> dict[str, int]:
+def _create_sources(
+    prefixes: dict[str, str | None], containment_id: str, resources: contextlib.ExitStack
+) -> dict[str, int]:
     """Create an empty directory on disk for each mount point with a prefix, and return their descriptors."""
     sources = {}
     for prefix in filter(None, set(prefixes.values())):
         try:
             os.makedirs(parent := prefix + containment_id, mode=0o700)
             if os.path.dirname(parent) in prefixes:
-                _lock_directory(parent)
+                _lock_directory(parent, resources)
             for index, directory in enumerate(prefixes):
                 if prefixes[directory] == prefix:
-                    sources[directory] = os.open(_create_sticky_directory(f"{parent}/{index}"), _PATH_FLAGS)
+                    path = _create_sticky_directory(f"{parent}/{index}")
+                    sources[directory] = _open_path(path, _PATH_FLAGS, resources)
         except OSError as error:  # A disk that the former owner has filled must not fail the next grant.
             _logger.warning("cannot create %s, so this grant's temporary files use memory: %s", parent, error)
     return sources

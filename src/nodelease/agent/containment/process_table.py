@@ -1,15 +1,19 @@
-"""An init's view of the processes in its PID namespace. A `proc_pid` is a pid as /proc shows it."""
+"""The supervisor's view of a containment's processes.
+
+A `pid` is one of the supervisor's PID namespace, and a `proc_pid` is a pid as its /proc shows it.
+"""
 
 import contextlib
 import os
-import signal
 import threading
 import time
+from collections.abc import Iterable
 
 from msgspec import Struct
 
 from nodelease.agent.process_tags import (
     MAX_DAEMON_TAG_OFFSET,
+    count_lowerings,
     lower_hard_tag,
     read_attempt_tag,
     read_tags,
@@ -20,8 +24,11 @@ from nodelease.linux import (
     STAT_FLAGS,
     get_status_field,
     iterate_descendants,
+    list_proc_directory,
     list_thread_ids,
+    open_proc_path,
     read_proc_file,
+    read_proc_link,
     read_process_stat,
 )
 
@@ -72,15 +79,22 @@ def has_executed(proc_pid: int) -> bool:
     return bool(fields) and not int(fields[STAT_FLAGS]) & PF_FORKNOEXEC
 
 
-def has_reaped_child(proc_pid: int) -> bool:
+def read_child_faults(proc_pid: int) -> bytes:
     """The kernel adds a reaped child's page faults to its parent's record, and every program has some."""
-    return read_process_stat(str(proc_pid))[_STAT_CHILD_FAULTS : _STAT_CHILD_FAULTS + 1] != [b"0"]
+    return b"".join(read_process_stat(str(proc_pid))[_STAT_CHILD_FAULTS : _STAT_CHILD_FAULTS + 1])
+
+
+def read_last_child() -> int:
+    """Return the `proc_pid` of the calling thread's youngest child, or raise OSError."""
+    if not (proc_pids := read_proc_file("thread-self/children", ignored_errors=()).split()):
+        raise ProcessLookupError("the child has exited")
+    return int(proc_pids[-1])
 
 
 def read_exit_code(proc_pid: int) -> int | None:
     """Return the exit code of a process that has ended but cannot be reaped yet, if /proc shows it."""
     try:
-        os.readlink(f"/proc/{proc_pid}/ns/user")  # Without this permission, every exit code reads as 0.
+        read_proc_link(f"{proc_pid}/ns/user")  # Without this permission, every exit code reads as 0.
     except OSError:
         return None
     if not has_ended(proc_pid):
@@ -98,36 +112,41 @@ class Process(Struct, frozen=True):
 
 
 class ProcessTable:
-    """Create it after /proc is mounted. That fails on a kernel without CONFIG_PROC_CHILDREN."""
+    """Create it in the thread that has started the init. That fails without CONFIG_PROC_CHILDREN."""
 
-    def __init__(self) -> None:
-        # The main thread's comes last, because it adopts the children of a thread that exits.
-        self._children_descriptors = [os.open("/proc/thread-self/children", os.O_RDONLY)]
-        self._thread_descriptors = {threading.get_ident(): self._children_descriptors[0]}
-        self._own_proc_pid = int(os.readlink("/proc/self"))
-        self._is_proc_private = self._own_proc_pid == 1
-        self._depth = len(get_status_field(read_proc_file("self/status"), b"NSpid")) - 1
+    def __init__(self, init_proc_pid: int, daemon_tag: int, resources: contextlib.ExitStack) -> None:
+        self._init_proc_pid, self._resources = init_proc_pid, resources
+        self._thread_descriptors: dict[int, int] = {}  # Of each thread's list of children, by thread id.
+        self.add_current_thread()
+        self._adopted_descriptor = self._open_listing(f"{init_proc_pid}/task/{init_proc_pid}")
+        self._own_proc_pid = int(read_proc_link("self"))
+        self._is_proc_private, self._depth = self._own_proc_pid == 1, 0
+        if not self._is_proc_private:
+            self._depth = len(get_status_field(read_proc_file("self/status"), b"NSpid")) - 1
         self._attempt_tags: dict[int, int] = {}  # By the hard value of the attempt's RLIMIT_LOCKS.
-        self._start_count = 0
+        self._daemon_tag = daemon_tag
+
+    @property
+    def has_tags_for_next_grant(self) -> bool:
+        return count_lowerings(self._daemon_tag) < MAX_DAEMON_TAG_OFFSET // 2
 
     def tag_children(self, tag: int) -> None:
         """Give the attempt tag `tag` to the children that are started from now on."""
         set_attempt_tag(tag)
-        self._start_count += 1
-        if self._start_count < MAX_DAEMON_TAG_OFFSET:
+        if (start_count := count_lowerings(self._daemon_tag) + 1) < MAX_DAEMON_TAG_OFFSET:
             self._attempt_tags[lower_hard_tag()] = tag
-        elif self._start_count == MAX_DAEMON_TAG_OFFSET:
+        elif start_count == MAX_DAEMON_TAG_OFFSET:
             lower_hard_tag()  # All further attempts share this value.
 
     def get_attempt_tag(self, proc_pid: int) -> int | None:
         """Return the tag with which the process's attempt started, even if its soft limit has changed."""
         return None if (tags := read_tags(proc_pid)) is None else self._attempt_tags.get(tags[1], tags[0])
 
-    def read_child_tag(self, proc_pid: int) -> int | None:
-        """Like `get_attempt_tag` for an unreaped child, but it raises OSError if /proc cannot be read."""
+    def read_orphan_tag(self, proc_pid: int) -> int | None:
+        """Like `get_attempt_tag`, but it raises OSError if /proc cannot be read."""
         if (tag := self.get_attempt_tag(proc_pid)) is None:
-            with contextlib.suppress(FileNotFoundError, PermissionError):
-                os.close(os.open(f"/proc/{proc_pid}/limits", os.O_RDONLY))
+            with contextlib.suppress(FileNotFoundError, PermissionError, ProcessLookupError):
+                os.close(open_proc_path(f"{proc_pid}/limits"))
             return self.get_attempt_tag(proc_pid)
         return tag
 
@@ -137,21 +156,29 @@ class ProcessTable:
     def add_current_thread(self) -> None:
         """A thread must call it before it starts a process. It may raise OSError."""
         if (thread_id := threading.get_ident()) not in self._thread_descriptors:
-            self._thread_descriptors[thread_id] = os.open("/proc/thread-self/children", os.O_RDONLY)
-            self._children_descriptors.insert(0, self._thread_descriptors[thread_id])
+            self._thread_descriptors[thread_id] = self._open_listing("thread-self")
 
-    def list_unknown_children(self, known_pids: set[int]) -> list[tuple[int, int]]:
-        """Return (pid, proc_pid) of each child besides `known_pids`."""
+    def list_adopted(self) -> set[int]:
+        """Return the `proc_pid` of the init's children.
+
+        The kernel reaps them at any time, and the listing can then skip others. So it is complete only if all
+        of its processes still exist afterwards.
+        """
+        return set(map(int, _read_listing(self._adopted_descriptor).split()))
+
+    def list_orphans(self, adopted_proc_pids: set[int], known_pids: set[int]) -> list[tuple[int, int]]:
+        """Return (pid, proc_pid) of those, and of the children besides `known_pids`, as from CLONE_PARENT."""
         if self._is_proc_private:
-            listing = b"".join(map(_read_listing, self._children_descriptors))
-            return [(pid, pid) for pid in set(map(int, listing.split())) - known_pids]
-        return [child for child in self._list_children() if child[0] not in known_pids]
+            listing = b"".join(map(_read_listing, self._thread_descriptors.values()))
+            return [(pid, pid) for pid in set(map(int, listing.split())) - known_pids | adopted_proc_pids]
+        adopted = filter(None, map(self._read_process, adopted_proc_pids))
+        children = [child for child in self._list_children() if child[0] not in known_pids]
+        return children + [(each.pid, each.proc_pid) for each in adopted]
 
     def find_child(self, thread_id: int, tag: int) -> int:
         """Return the pid of the thread's child that has the attempt tag `tag`, or 0."""
-        # The child precedes its descendants, which the main thread may have adopted and which have its tag.
         for pid, proc_pid in self._read_children(self._thread_descriptors[thread_id]):
-            if read_attempt_tag(proc_pid) == tag:
+            if proc_pid != self._init_proc_pid and read_attempt_tag(proc_pid) == tag:
                 return pid
         return 0
 
@@ -159,28 +186,23 @@ class ProcessTable:
         """Return 0 if the child has been reaped."""
         return child_pid if self._is_proc_private else dict(self._list_children()).get(child_pid, 0)
 
+    def get_proc_pids(self, child_pids: Iterable[int]) -> dict[int, int]:
+        return {pid: pid for pid in child_pids} if self._is_proc_private else dict(self._list_children())
+
     def list_processes(self) -> list[Process]:
-        """Return the other processes of this namespace."""
-        proc_pids = _list_other_pids() if self._is_proc_private else iterate_descendants(self._own_proc_pid)
-        return [process for process in map(self._read_process, proc_pids) if process is not None]
-
-    def kill_all_processes(self) -> None:
-        """Send SIGKILL to every other process of this namespace.
-
-        kill(-1) scans all processes of the machine under a lock that blocks each fork and exit, so it is used
-        only when processes fork during the listing. See journal/handoff-latency.md.
-        """
+        """Return those of the commands. The supervisor and its inits have the keeper's group, 0."""
+        proc_pids: Iterable[int] = iterate_descendants(self._own_proc_pid)
         with contextlib.suppress(OSError):
             if self._is_proc_private:
-                pids = _list_other_pids()
-                for pid in pids:
-                    send_signal(pid, signal.SIGKILL)
-                if _list_other_pids() <= pids:
-                    return
-        send_signal(-1, signal.SIGKILL)
+                proc_pids = map(int, filter(str.isdecimal, list_proc_directory("")))
+        return [process for process in map(self._read_process, proc_pids) if process and process.group_id]
+
+    def _open_listing(self, thread_path: str) -> int:
+        self._resources.callback(os.close, descriptor := open_proc_path(f"{thread_path}/children"))
+        return descriptor
 
     def _list_children(self) -> list[tuple[int, int]]:
-        return [child for each in self._children_descriptors for child in self._read_children(each)]
+        return [child for each in self._thread_descriptors.values() for child in self._read_children(each)]
 
     def _read_children(self, descriptor: int) -> list[tuple[int, int]]:
         proc_pids = map(int, _read_listing(descriptor).split())
@@ -207,7 +229,3 @@ def _read_listing(descriptor: int) -> bytes:
     except ProcessLookupError:  # The thread has exited.
         pass
     return listing
-
-
-def _list_other_pids() -> set[int]:
-    return set(map(int, filter(bytes.isdigit, os.listdir(b"/proc")))) - {1}

@@ -4,14 +4,19 @@ The selection decides only whether a checkpoint is saved. No exit code is truste
 """
 
 import contextlib
-import os
 import signal
 from collections import defaultdict
 from typing import NamedTuple
 
 from nodelease.agent.containment.process_table import Process
 from nodelease.launch.descriptors import list_pipe_ends
-from nodelease.linux import get_status_field, iterate_descendants, read_proc_file
+from nodelease.linux import (
+    get_status_field,
+    iterate_descendants,
+    list_proc_directory,
+    read_proc_file,
+    read_proc_link,
+)
 from nodelease.protocol.message import SignalTarget
 
 
@@ -89,7 +94,9 @@ def _is_cleanup_mask(mask: int) -> bool:
 
 def _is_fuse_server(process: Process) -> bool:
     """Such as that of a container's image, which the handlers need until they have exited."""
-    directory = f"/proc/{process.proc_pid}/fd"
+    directory = f"{process.proc_pid}/fd"
     with contextlib.suppress(OSError):
-        return any(os.readlink(f"{directory}/{name}") == "/dev/fuse" for name in os.listdir(directory))
+        return any(
+            read_proc_link(f"{directory}/{name}") == "/dev/fuse" for name in list_proc_directory(directory)
+        )
     return False

@@ -14,7 +14,6 @@ class ContainmentSettings:
     spool: Spool
     output_directory: str
     shares_session: bool = False
-    requires_init_exit: bool = False  # As the proof. A site's hook may look for processes of the former user.
     namespaces: NamespaceSettings = field(default_factory=NamespaceSettings)
     cgroups: CgroupTree | None = None
     teardown: TeardownSettings = field(default_factory=TeardownSettings)

@@ -20,7 +20,7 @@ from nodelease.agent.containment.posix_spawn import EncodedVariables, spawn_proc
 from nodelease.agent.containment.private_paths import PrivatePaths
 from nodelease.agent.containment.process_table import ProcessTable
 from nodelease.agent.containment.revalidations import OptionalRevalidations, Revalidation
-from nodelease.agent.descriptor_limit import DescriptorLimit
+from nodelease.agent.containment.shared_state import SharedState
 from nodelease.agent.effects import StartProcess
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
@@ -67,20 +67,21 @@ class Spawner:
         threads: CallThreads,
         process_table: ProcessTable,
         cgroups: ContainmentCgroups | None,
-        private_paths: PrivatePaths,
+        state: SharedState,
     ) -> None:
         self._threads = threads
         self._process_table = process_table
         self._cgroups = cgroups
-        self._private_paths = private_paths
+        self._private_paths = state.settings.namespaces.private_paths
         self._revalidations = OptionalRevalidations(threads)
-        self._descriptor_limit = DescriptorLimit()
+        self._descriptor_limit = state.descriptor_limit
+        self._inheritance_lock, self._is_lock_held = state.inheritance_lock, False
         self._cgroup_context = contextlib.ExitStack()
         self._umask = os.umask(0)
         os.umask(self._umask)
 
     def start_process(self, spawn: Spawn) -> None:
-        """This process must have become the owner's account."""
+        """The leader must have switched to the owner's account."""
         if not spawn.command.argv:
             spawn.on_end(ValueError("argv is empty"))
         elif "/" in spawn.command.argv[0] and not (
@@ -116,6 +117,12 @@ class Spawner:
         if spawn.start.start_by_s is not None and read_clock_s() > spawn.start.start_by_s:
             spawn.on_end(StartMissedError())
             return False
+        if not self._inheritance_lock.acquire(blocking=False):  # The next containment is being created.
+            self._threads.submit_function(
+                self._wait_for_lock, lambda *_: self._submit_spawn(spawn, spawn.path, None)
+            )
+            return False
+        self._is_lock_held = True
         self._process_table.add_current_thread()
         self._process_table.tag_children(spawn.tag)
         if self._cgroups:
@@ -125,6 +132,10 @@ class Spawner:
             os.umask(spawn.command.inheritance.umask)
         return True
 
+    def _wait_for_lock(self) -> None:
+        with self._inheritance_lock:
+            pass
+
     def _await_fork(self, spawn: Spawn, call: Call) -> None:
         pid = 0
         while not call.is_done and not (pid := self._process_table.find_child(call.thread_id, spawn.tag)):
@@ -132,10 +143,13 @@ class Spawner:
         self._record_fork(spawn, pid or call.result)
 
     def _record_fork(self, spawn: Spawn, pid: int | None) -> None:
-        os.umask(self._umask)
-        self._descriptor_limit.restore_raised_limit()
-        if self._cgroups:
-            self._cgroup_context.close()
+        if self._is_lock_held:
+            os.umask(self._umask)
+            self._descriptor_limit.restore_raised_limit()
+            if self._cgroups:
+                self._cgroup_context.close()
+            self._is_lock_held = False
+            self._inheritance_lock.release()
         if pid:
             spawn.on_fork(pid)
 

@@ -7,6 +7,7 @@ from nodelease.agent.containment.account_switch import AccountSwitch
 from nodelease.agent.containment.attempt import Attempt
 from nodelease.agent.containment.environment import Environments
 from nodelease.agent.containment.pipes import OutputPipes
+from nodelease.agent.containment.reaper import Reaper
 from nodelease.agent.containment.spawner import (
     MissingDirectoryError,
     Spawn,
@@ -14,7 +15,6 @@ from nodelease.agent.containment.spawner import (
     StartMissedError,
     is_node_error,
 )
-from nodelease.agent.containment.supervisor import Supervisor
 from nodelease.agent.effects import OpenContainment, StartProcess
 from nodelease.agent.process_tags import FIRST_ATTEMPT_TAG
 from nodelease.protocol.clock import read_clock_s
@@ -26,14 +26,14 @@ _MAX_ERROR_LENGTH = 1000
 class Starter:
     def __init__(
         self,
-        supervisor: Supervisor,
+        reaper: Reaper,
         accounts: AccountSwitch,
         spawner: Spawner,
         pipes: OutputPipes,
         environments: Environments,
     ) -> None:
         self.timed_starts: list[Attempt] = []  # Those that have had a `start_by_s`.
-        self._supervisor = supervisor
+        self._reaper = reaper
         self._accounts = accounts
         self._spawner = spawner
         self._pipes = pipes
@@ -51,9 +51,9 @@ class Starter:
 
     def add_attempt(self, start: StartProcess) -> Attempt:
         attempt = Attempt(start, next(self._tags), read_clock_s(), start_by_s=start.start_by_s)
-        attempt.first_oom_count = self._supervisor.outcomes.oom_kills.read_count()
-        self._supervisor.attempts[start.attempt_id] = attempt
-        self._supervisor.time_out_at_s = min(self._supervisor.time_out_at_s, start.time_out_at_s)
+        attempt.first_oom_count = self._reaper.outcomes.oom_kills.read_count()
+        self._reaper.attempts[start.attempt_id] = attempt
+        self._reaper.time_out_at_s = min(self._reaper.time_out_at_s, start.time_out_at_s)
         if start.start_by_s is not None:
             self.timed_starts.append(attempt)
         return attempt
@@ -62,8 +62,8 @@ class Starter:
         """End each start whose `start_by_s` has passed, and return that time of the others."""
         for attempt in self.timed_starts:
             if attempt.start_by_s is not None and now_s > attempt.start_by_s:
-                if self._supervisor.has_executed(attempt):
-                    self._supervisor.report_start(attempt, is_started=True)
+                if self._reaper.has_executed(attempt):
+                    self._reaper.report_start(attempt, is_started=True)
                 else:
                     self._miss_start(attempt)
         self.timed_starts = [attempt for attempt in self.timed_starts if attempt.start_by_s is not None]
@@ -72,21 +72,21 @@ class Starter:
     def _spawn_command(self, attempt: Attempt, account_error: Exception | None) -> None:
         if not attempt.is_starting:
             return
-        start, supervisor = attempt.start, self._supervisor
+        start, reaper = attempt.start, self._reaper
         try:
             writers = self._pipes.open_pipes(attempt)
             if account_error is not None:
                 raise account_error
             command, descriptors = start.command, {1: writers[0], 2: writers[1]}
             self._environments.prepare_directories()
-            if (checkpoint_pipe := supervisor.outcomes.checkpoint_pipe) is not None:
+            if (checkpoint_pipe := reaper.outcomes.checkpoint_pipe) is not None:
                 checkpoint_pipe.add_variable(command.environment)
             if command.worker_request is not None and self._grant.queue_id:
-                worker = supervisor.workers.send_request(command, start.limits, attempt.tag, writers)
-                supervisor.attach_worker(attempt, worker)
+                worker = reaper.workers.send_request(command, start.limits, attempt.tag, writers)
+                reaper.attach_worker(attempt, worker)
                 if worker.child_socket is None:
                     attempt.tag, attempt.is_starting = worker.tag, False
-                    supervisor.set_main_process(attempt, worker.pid)
+                    reaper.set_main_process(attempt, worker.pid)
                     return
                 command = worker.command
                 descriptors = {0: worker.child_socket.fileno(), 1: writers[1], 2: writers[1]}
@@ -94,11 +94,9 @@ class Starter:
         except (OSError, ValueError) as error:
             self._end_start(attempt, error)
             return
-        on_fork, on_end = partial(supervisor.set_main_process, attempt), partial(self._end_start, attempt)
+        on_fork, on_end = partial(reaper.set_main_process, attempt), partial(self._end_start, attempt)
         attempt.spawn = Spawn(start, command, defaults, attempt.tag, descriptors, on_fork, on_end)
-        supervisor.workers.release_resources(
-            start.limits, partial(self._spawner.start_process, attempt.spawn)
-        )
+        reaper.workers.release_resources(start.limits, partial(self._spawner.start_process, attempt.spawn))
 
     def _end_start(self, attempt: Attempt, error: Exception | None) -> None:
         attempt.spawn = None  # It refers to `attempt`, and only the cyclic collector would free the two.
@@ -114,8 +112,8 @@ class Starter:
             attempt.exit_code = EXEC_FAILURE_EXIT_CODE
             attempt.is_directory_missing = isinstance(error, MissingDirectoryError)
             attempt.node_error = message.encode(errors="replace").decode() if is_node_error(error) else ""
-            self._supervisor.end_main_process(attempt)
-        self._supervisor.report_start(attempt, is_started=True)
+            self._reaper.end_main_process(attempt)
+        self._reaper.report_start(attempt, is_started=True)
 
     def _miss_start(self, attempt: Attempt) -> None:
-        self._supervisor.kill_attempt(attempt, "lost")  # It reports whether the command was executed.
+        self._reaper.kill_attempt(attempt, "lost")  # It reports whether the command was executed.

@@ -127,6 +127,10 @@ class WorkerCache:
                 else:
                     start_process()
 
+    def close(self) -> None:
+        for worker in self.idle_workers.values():
+            worker.close()
+
     def _kill_worker(self, worker: Worker) -> None:
         self.idle_workers.pop(worker.pid, None)
         self._killed_workers[worker.pid] = worker

@@ -67,6 +67,11 @@ class StagingDirectory:
             self._disk_descriptor = os.open(self._path, _DIRECTORY_FLAGS)
         return self
 
+    def close_disk(self) -> None:
+        if self._disk_descriptor is not None:
+            os.close(self._disk_descriptor)
+            self._disk_descriptor = None
+
     def close(self) -> None:
         for descriptor in self._list_descriptors():
             os.close(descriptor)

@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
 
-from nodelease.agent.containment.channel import AgentToInit, InitToAgent
+from nodelease.agent.containment.channel import AgentToSupervisor, SupervisorToAgent
 from nodelease.agent.effects import CloseContainment, OpenContainment, SignalProcesses
 from nodelease.agent.teardown.child import Child, open_tagged_process
 from nodelease.agent.teardown.huge_pages import collapse_memory, is_collapse_allowed
@@ -56,22 +56,22 @@ class TeardownManager:
     def __init__(
         self,
         settings: TeardownSettings,
-        get_init_pid: Callable[[], int],
-        send_command: Callable[[AgentToInit], None],
-        on_messages: Callable[[list[InitToAgent]], None],
+        get_supervisor_pid: Callable[[], int],
+        send_command: Callable[[AgentToSupervisor], None],
+        on_messages: Callable[[list[SupervisorToAgent]], None],
     ) -> None:
         self.predicted_ms = 0  # As `NodeReport.teardown_ms`.
-        self._settings, self._get_init_pid = settings, get_init_pid
+        self._settings, self._get_supervisor_pid = settings, get_supervisor_pid
         self._send_command, self._on_messages = send_command, on_messages
         self._table = MemoryTable(read_machine_bytes(), read_clock_s())
         self._sampler: asyncio.Task[None] | None = None  # Until the first signal.
         self._collapses: dict[int, tuple[Child, int]] = {}  # By pid, with the process's size.
         self._tracer: Child | None = None
-        self._held_commands: list[AgentToInit] = []
-        self._held_messages: list[InitToAgent] = []
+        self._held_commands: list[AgentToSupervisor] = []
+        self._held_messages: list[SupervisorToAgent] = []
         self._waits: set[asyncio.Task[object]] = set()
 
-    def submit_command(self, command: AgentToInit) -> None:
+    def submit_command(self, command: AgentToSupervisor) -> None:
         if self._held_commands:
             self._held_commands.append(command)
             return
@@ -84,7 +84,7 @@ class TeardownManager:
             self._sampler = asyncio.create_task(self._sample_memory())
         self._send_command(command)
 
-    def submit_messages(self, messages: list[InitToAgent]) -> None:
+    def submit_messages(self, messages: list[SupervisorToAgent]) -> None:
         if self._held_messages:
             self._held_messages += messages
         elif ended := [each for pid, each in self._collapses.items() if not read_anonymous_bytes(pid)]:
@@ -133,7 +133,9 @@ class TeardownManager:
                 lowest_bytes = min(lowest_bytes, total_bytes)
                 continue
             lowest_bytes, sizes_bytes = total_bytes, {}
-            for pid in iterate_descendants(init_pid) if (init_pid := self._get_init_pid()) else ():
+            for pid in (
+                iterate_descendants(supervisor_pid) if (supervisor_pid := self._get_supervisor_pid()) else ()
+            ):
                 sizes_bytes[pid] = read_anonymous_bytes(pid)
                 await asyncio.sleep(0)
             self._table.record_sample(sizes_bytes, read_clock_s())
@@ -151,7 +153,7 @@ class TeardownManager:
         )
         pids = set(self._table.processes)
         if not self._settings.collapses_descendants:
-            pids.intersection_update(list_children(self._get_init_pid()))
+            pids.intersection_update(list_children(self._get_supervisor_pid()))
         while len(self._collapses) < max_count and (
             pid := self._table.take_next_collapse(pids - self._collapses.keys())
         ):

@@ -21,7 +21,7 @@ _POLL_INTERVAL_S = ORDERLY_END_LEAD_S / 4
 _MAX_POLL_TIMEOUT_S = 3600.0
 
 
-class InitTimer:
+class KillTimers:
     def __init__(self, daemon_tag: int) -> None:
         self._daemon_tag = daemon_tag
         self._kill_timer = linux.KillTimer()
@@ -42,17 +42,17 @@ class InitTimer:
         self._kill_timer.set_deadline(max(kill_at_s, extension_end_s))
         self._resume_timer.set_deadline(kill_at_s - RESUME_LEAD_S)
 
-    def wait_for_packet(self, agent_socket: socket.socket, init_pid: int) -> bool:
+    def wait_for_packet(self, agent_socket: socket.socket, supervisor_pid: int) -> bool:
         """Return False if the init must be killed."""
         poller = select.poll()
         poller.register(agent_socket, select.POLLIN)
         while not poller.poll(1000 * self._get_timeout_s()):
             if (now_s := read_clock_s()) < self._kill_at_s - RESUME_LEAD_S:
                 continue
-            send_signal(init_pid, signal.SIGCONT)  # It is an unreaped child, so the pid is valid.
+            send_signal(supervisor_pid, signal.SIGCONT)  # It is an unreaped child, so the pid is valid.
             if self._extension_end_s == -math.inf:
-                self._postpone_kill(init_pid, now_s)
-            elif now_s >= self._check_at_s and not self._extend_close(init_pid):
+                self._postpone_kill(supervisor_pid, now_s)
+            elif now_s >= self._check_at_s and not self._extend_close(supervisor_pid):
                 return False
         return True
 
@@ -60,17 +60,19 @@ class InitTimer:
         timeout_s = self._kill_at_s - RESUME_LEAD_S - read_clock_s()
         return min(max(timeout_s, _POLL_INTERVAL_S), _MAX_POLL_TIMEOUT_S)
 
-    def _postpone_kill(self, init_pid: int, now_s: float) -> None:
-        if now_s >= self._kill_at_s - ORDERLY_END_LEAD_S and not is_asleep(init_pid):
-            stop_commands(init_pid, self._daemon_tag)
+    def _postpone_kill(self, supervisor_pid: int, now_s: float) -> None:
+        if now_s >= self._kill_at_s - ORDERLY_END_LEAD_S and not is_asleep(supervisor_pid):
+            stop_commands(supervisor_pid, self._daemon_tag)
             self.is_postponed = True
             self._kill_timer.set_deadline(
                 min(now_s + CLOSE_TIMEOUT_S, self._kill_at_s + MAX_CLOSE_EXTENSION_S)
             )
 
-    def _extend_close(self, init_pid: int) -> bool:
+    def _extend_close(self, supervisor_pid: int) -> bool:
         if self._extensions is None:
-            self._extensions = iterate_extensions(init_pid, self._daemon_tag, read_cpu_time_s(init_pid))
+            self._extensions = iterate_extensions(
+                supervisor_pid, self._daemon_tag, read_cpu_time_s(supervisor_pid)
+            )
         if (delay_s := next(self._extensions, None)) is not None:
             self._check_at_s = read_clock_s() + delay_s
         return delay_s is not None

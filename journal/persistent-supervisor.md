@@ -1,0 +1,80 @@
+# A node that forks no Python
+
+## The problem
+
+In 0.5.0 every grant had an init of its own, a forked copy of the agent, as process 1 of its PID namespace. One handoff cycle (a
+pilot's tasks are killed, a command runs, the pilot returns) forked and ended two of them, and a third for the program check. On 8
+quiet cores that cost a node's daemons 61 ms of CPU time, of which the page faults, forks and exits of those copies were about 20 ms.
+A prototype with one long-lived process and a tiny process 1 needed 4 ms, and 1.4 times the latency of the C floor. With 1,000 nodes on
+one machine the difference is the latency, because 300 nodes share 32 cores.
+
+Smaller changes were tried first, on 75 of 250 nodes (155, 164 and 141 ms without any):
+
+| Change | Latency, ms | Verdict |
+| --- | --- | --- |
+| A cached program check | 141, 153, 137 | Replaced by a lookup that forks nothing for a request |
+| No reads of `/proc` at the close; no wake-up of the keeper | 169, 154, 140; 160, 148, 152 | Noise |
+| The next grant prepared during the kill | 146, 146, 142 | 9 ms, and twice the latency after a lost victim |
+| A spare with its pages touched ahead | 160, 222, 134 against 216, 162, 173 | Regrowth rose to 1 s |
+| The spare 0.5 s after a pilot's grant | Regrowth 470, 469, 394 against 616, 530, 525 | Kept, as 0.25 s |
+| Cached checks of the private directories | The init 23% cheaper for each task | Obsolete: those checks were deleted |
+
+## The design
+
+```text
+agent
+  keeper            the kernel timer
+    supervisor      process 1 of the node's PID namespace; a set of threads for each grant
+      cat           process 1 of the grant's PID namespace, with its own mount and IPC namespaces
+      commands      in the grant's namespaces
+```
+
+**A grant is a set of threads.** Linux keeps namespaces, credentials, the session keyring, the umask, the affinity and the nice value for
+each thread. So the code of the former init runs almost unchanged on a new thread, and the kernel discards what an owner has touched when
+that thread ends. The prototype's single thread with `setns` would have had to reset each of these by hand, and a login of the owner can
+renice a thread that has its effective user id. Limits and the cgroup belong to the process; a lock keeps the next containment from inheriting them.
+
+**The account.** `posix_spawn` cannot change the user, but its child copies the calling thread's credentials. The thread has the owner's
+effective id, and root's real and saved ids, so the owner can neither signal nor trace it. Only during a call does it have the owner's real
+id too. `execve` then overwrites the saved id and clears the capabilities.
+
+**The keeper stays,** although the plan was to delete it. It is now forked once.
+
+| Without a keeper | Why not |
+| --- | --- |
+| The timer kills the supervisor, and `cat` exits at the end of its pipe | A stopped `cat` never reads that |
+| `O_ASYNC` with `F_SETSIG` sends SIGKILL when the pipe closes | The kernel does not count that signal as forced, so a process 1 ignores it. From the source; not built |
+| A parent-death signal in `cat` | It works, and is used. But without root, `setns` back to the supervisor's PID namespace is permitted only if its user namespace owns that one. So the supervisor must be a process 1, and then its own timer cannot kill it |
+
+The keeper also resumes a stopped supervisor and spares a starved one, which needs a second process anyway. The outer namespace gives a
+simple rule for every fault: kill the supervisor, and its exit proves all of its containments empty. A grant with a thread that is still
+blocked in a file system ends that way too, because nothing else ends a thread.
+
+**A former timer must not end the next grant.** A loan's timer is due 0.1 s after its close. Waiting until the keeper has disarmed it
+would cost two wake-ups in each handoff. Instead nothing starts before the keeper has answered the first deadline, and an agent that finds the
+supervisor dead without that answer repeats the grant's commands to a new one.
+
+**Starting `cat`.** Only a member of a PID namespace can mount its `/proc` (before Linux 6.18) or set its next pid, and `posix_spawn` can
+neither do that nor ignore SIGCHLD.
+
+| Option | Verdict |
+| --- | --- |
+| `unshare --mount-proc env --ignore-signal=CHLD cat` | Three execs, and without root the first loses the capability to mount |
+| A ctypes callback in a `vfork` child | Python on a foreign stack, under another thread's state |
+| The whole former init in a `CLONE_VM` child | Keeps every orphan's exit status, but a stopped or killed child holds the GIL of its parent |
+| `bash -c read`, `tini` or `catatonit` as process 1 | A new dependency, or signal handlers by which a task can end it |
+| **`clone` into a chain of `makecontext` contexts, each a libc call** | One exec and no code of ours in the child. A failure shows in the shared `errno` |
+
+None but the last was built.
+
+## What it costs
+
+- **Orphans belong to `cat`,** because the kernel lets no subreaper adopt across a PID namespace. They are reaped at once and send no signal, so
+  the supervisor polls killed ones, from 1 ms on. `/proc/PID/task/PID/children` skips entries when a listed child is reaped during the read.
+  So an attempt ends only after a listing all of whose processes still exist once their tags have been read.
+- **The kernel discards an orphan's resource usage.** It is sampled from `/proc` instead, and an orphan that ends before the main process is
+  not counted. Before, a large one made the peak unknown.
+- **A kill of `cat` from outside** would look like SIGKILLs of the tasks. Its pipe closes before the kernel kills the namespace, so the
+  supervisor checks that before each outcome, and the tasks are `lost`.
+- A main process has the parent pid 0, as under `docker exec`.
+- The faster proof by seccomp's strict mode is gone. `cat` exits in a fraction of the time of a Python process.
