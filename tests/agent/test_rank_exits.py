@@ -73,6 +73,30 @@ def test_restarted_agent_reports_the_exit_only_of_all_ranks(last_command, expect
     asyncio.run(run_test())
 
 
+@pytest.mark.parametrize("is_saved", [False, True], ids=["by_supervisor", "by_agent"])
+@pytest.mark.parametrize(("script", "expected_names"), [("true", []), ("echo", ["0.log"])])
+def test_silent_rank_has_no_log_file_and_a_restarted_agent_reports_that(script, expected_names, is_saved):
+    async def run_test():
+        async with open_patched_site("") as site:
+            command = Command(("sh", "-c", WAIT_FOR_FINISH + script), str(site.work_directory))
+            rank = RankCommand(command, read_clock_s() + 60, str(site.directory / "output/runs/job/0.log"))
+            site.send_grant(1, queue_id="", rank_command=rank, exact_signal_target="auto")
+            await site.scheduler.receive(NodeReport, is_started=True)
+            site.process.send_signal(signal.SIGCONT if is_saved else signal.SIGSTOP)
+            (site.work_directory / "finish").touch()
+            if is_saved:
+                await site.scheduler.receive(NodeReport, exit_code=0, log_bytes=len(expected_names))
+            await wait_until(lambda: b"exited" in (site.directory / "run/spool/outcomes").read_bytes())
+            site.process.kill()
+            site.process.wait()
+            await site.start_daemon()
+            report = await site.scheduler.receive(NodeReport, epoch=0, exit_code=0)
+            assert (report.log_bytes == 0) == (not expected_names)
+            assert [path.name for path in site.directory.glob("output/runs/*/*")] == expected_names
+
+    asyncio.run(run_test())
+
+
 def test_extension_is_confirmed_only_once_the_keeper_has_applied_it():
     prologue = """
 import os, sys, time

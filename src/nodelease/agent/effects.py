@@ -53,6 +53,7 @@ class OpenContainment(Message):
     user: str
     queue_id: str
     rank_output_path: str = ""
+    requires_log_file: bool = False  # Also for silent ranks. A leader of 0.5.0 ignores `log_bytes`.
 
 
 class ResourceLimits(Part, frozen=True):

@@ -423,8 +423,10 @@ class Fence:
         if self._has_hooks:
             self._needs_hooks, self._pending_hooks = True, RunHooks(grant.owner, grant.user)
         self._kernel_kill_at_s = ownership.kernel_kill_at_s
+        output_path = rank.output_path if rank else ""
+        requires_log_file = rank is not None and grant.exact_signal_target is None
         self._effects += (
-            OpenContainment(grant.epoch, grant.user, grant.queue_id, rank.output_path if rank else ""),
+            OpenContainment(grant.epoch, grant.user, grant.queue_id, output_path, requires_log_file),
             SetKillTimer(self._kernel_kill_at_s),
         )
         if rank is not None:

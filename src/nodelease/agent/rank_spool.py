@@ -39,7 +39,8 @@ class RankSpool:
         if report.exit_code is None or (epoch := report.command_epoch) in (None, self._saved_epoch):
             return
         assert epoch is not None
-        self._saved_epoch, output = epoch, Output(error=report.output_error)
+        self._saved_epoch = epoch
+        output = Output(error=report.output_error) if report.output_error or report.log_bytes != 0 else None
         outcome = Outcome(RANK_ATTEMPT_ID, epoch, "exited", report.exit_code, 0.0, output)
         outcome = replace(outcome, kill_reason=report.kill_reason, is_interrupted=report.is_interrupted)
         if self._spool.add_outcome("", outcome):
@@ -57,6 +58,8 @@ class RankSpool:
             outcome = self.former_exit.outcome
             report.command_epoch, report.is_started, report.exit_code = outcome.epoch, True, outcome.exit_code
             report.output_error = outcome.output_error
+            if outcome.stdout is None and self.former_exit.unsaved is None:
+                report.log_bytes = 0
             report.is_interrupted, report.kill_reason = outcome.is_interrupted, outcome.kill_reason
 
     def clear(self) -> None:

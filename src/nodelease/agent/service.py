@@ -533,10 +533,10 @@ class AgentService:
         ):
             report.version = 0  # It confirms no extension.
         self._rank_spool.complete_report(report)
-        self._rank_spool.save_exit(report)
         report.teardown_ms = 0 if self._containment is None else self._containment.teardown_ms
         self._fence.record_teardown_estimate(report.teardown_ms / 1000)
         self.launcher.complete_report(report)
+        self._rank_spool.save_exit(report)
         self.link.send(report, "report")
         if (report.epoch, report.state) != self._logged_state:
             self._logged_state = (report.epoch, report.state)

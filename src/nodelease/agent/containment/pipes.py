@@ -89,7 +89,7 @@ class OutputPipes:
             return attempt.list_unsaved_files(self.owner)
         # Also after the run's own notice, or a kill because its world has failed.
         has_exited = attempt.get_kind() == "exited" or attempt.kill_kind in (None, "cancelled")
-        self._rank_log.append(b"", requires_file=has_exited)  # A leader of 0.5.0 expects the file.
+        self._rank_log.append(b"", requires_file=has_exited and self._grant.requires_log_file)
         self._report_rank_error(reader_error)
         if (file := self._rank_log.file) is None:
             return None
