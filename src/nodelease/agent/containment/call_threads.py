@@ -18,9 +18,12 @@ from msgspec import Struct, field
 from nodelease import linux
 from nodelease.agent.account import Account
 from nodelease.agent.containment.namespaces import ContainmentNamespaces
+from nodelease.protocol.clock import read_clock_s
 
-_TAKEOVER_DELAY_S = 0.01
-_SHORT_TAKEOVER_DELAY_S = 0.001  # While another call is blocked, the next one probably will be too.
+_TAKEOVER_DELAY_S = 0.025
+# While another call has been blocked for long, the next one probably will be too. One that has only waited
+# for a core must not make every start of an overloaded node cost a thread.
+_SHORT_TAKEOVER_DELAY_S, _LONG_BLOCKAGE_S = 0.001, 0.1
 _STOP_DELAY_S = 1e-6
 
 
@@ -36,6 +39,7 @@ class Call(Struct, eq=False):
     error: Exception | None = None
     is_done: bool = False
     is_blocked: bool = False  # Another thread has taken over.
+    blocked_at_s: float = 0.0
     # Its thread acquires it when `function` returns, and a standby at the timer. The first one leads.
     leader_lock: threading.Lock = field(default_factory=threading.Lock)
 
@@ -109,7 +113,10 @@ class CallThreads:
             call.error = error
             call.on_done(call)
             return True
-        self._timer.set_interval(_SHORT_TAKEOVER_DELAY_S if self._blocked_calls else _TAKEOVER_DELAY_S)
+        is_hung = (
+            self._blocked_calls and read_clock_s() > self._blocked_calls[0].blocked_at_s + _LONG_BLOCKAGE_S
+        )
+        self._timer.set_interval(_SHORT_TAKEOVER_DELAY_S if is_hung else _TAKEOVER_DELAY_S)
         call.thread_id, self._current_call = threading.get_ident(), call
         try:
             call.result = (
@@ -133,7 +140,7 @@ class CallThreads:
                 self._timer.set_interval(0)
                 self._standby_count -= 1
                 self._blocked_calls.append(call)
-                call.is_blocked = True
+                call.is_blocked, call.blocked_at_s = True, read_clock_s()
                 self._namespaces.prepare_thread()
                 if self.account is not None:
                     self.account.switch_thread()
