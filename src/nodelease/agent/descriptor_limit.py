@@ -16,7 +16,7 @@ def get_descriptor_limit() -> int:
 
 def require_free_descriptors() -> None:
     """Call it before opening a descriptor that stays open. The kernel always assigns the lowest free one."""
-    os.close(descriptor := os.open("/", os.O_PATH))
+    os.close(descriptor := os.dup(0))
     if descriptor + RESERVED_DESCRIPTOR_COUNT >= (limit := get_descriptor_limit()):
         raise OSError(errno.EMFILE, f"too many open files for the agent's hard RLIMIT_NOFILE of {limit}")
 

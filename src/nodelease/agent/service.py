@@ -400,7 +400,8 @@ class AgentService:
         self._grant = None
         self._apply_effects(self._fence.handle_containment_end(read_clock_s(), containment.error))
         self._deferral.submit_call(partial(self._saver.close_streams, grant.epoch))
-        self._loop.call_later(MAX_DEFERRAL_S, self._close_abandoned_streams)
+        if not containment.is_emptied:
+            self._loop.call_later(MAX_DEFERRAL_S, self._close_abandoned_streams)
 
     def _read_spooled_endings(self, grant: OpenContainment) -> list[AttemptEnded]:
         """Return what the init of `grant` did not live to send."""

@@ -78,7 +78,8 @@ class Spool:
         """Open the file for the agent, and create it if it is missing."""
         self.close_file()
         try:
-            self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            if not os.path.exists(self._path):
+                self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             self._descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
         except OSError as error:
             _logger.warning("cannot open the spool: %s", error)

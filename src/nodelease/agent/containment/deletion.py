@@ -61,11 +61,14 @@ class Deletions:
 def _delete_small_tree(path: str) -> bool:
     """Return whether `path` is gone. No process of the owner may be alive."""
     with contextlib.suppress(OSError):
-        for name in os.listdir(path):  # The private directories, which only the init has created.
-            with os.scandir(directory := f"{path}/{name}") as entries:
-                for entry in itertools.islice(entries, _MAX_ENTRY_COUNT):
-                    (os.rmdir if entry.is_dir(follow_symlinks=False) else os.unlink)(entry)
-            os.rmdir(directory)
+        for name in os.listdir(path):  # The private directories, which only the supervisor has created.
+            try:
+                os.rmdir(directory := f"{path}/{name}")
+            except OSError:
+                with os.scandir(directory) as entries:
+                    for entry in itertools.islice(entries, _MAX_ENTRY_COUNT):
+                        (os.rmdir if entry.is_dir(follow_symlinks=False) else os.unlink)(entry)
+                os.rmdir(directory)
         os.rmdir(path)
         return True
     return not os.path.lexists(path)

@@ -54,7 +54,8 @@ class Containment:
         self._ids: list[str] = []  # The last one is in use.
         self._supervisor: SupervisorHandle | None = None  # Until the end.
         self._channel: Channel | None = None
-        self._is_open = self._is_created = self._is_emptied = self._is_flush_scheduled = False
+        self._is_open = self._is_created = self._is_flush_scheduled = False
+        self.is_emptied = False  # The supervisor has outlived it, and has sent all of its messages.
         self._is_channel_ended = asyncio.Event()
         # What was sent while no command can have started, for another supervisor. None after that time.
         self._repeatable_commands: list[AgentToSupervisor] | None = []
@@ -133,8 +134,8 @@ class Containment:
                 self.is_settled.set()
         if messages and isinstance(messages[-1], ContainmentEmptied):
             del messages[-1]
-            self._is_emptied = True
-        if self._is_emptied or channel.is_at_end:
+            self.is_emptied = True
+        if self.is_emptied or channel.is_at_end:
             self._end_channel()
         if messages:
             self._repeatable_commands = None
@@ -164,7 +165,7 @@ class Containment:
 
     async def _run(self) -> None:
         await self._wait_until_empty()
-        if self._is_open and not self._is_emptied and (commands := self._repeatable_commands) is not None:
+        if self._is_open and not self.is_emptied and (commands := self._repeatable_commands) is not None:
             # The timer of the previous grant can kill a supervisor that this one has already been sent to.
             self._close_channel()
             self._connect()
@@ -189,7 +190,7 @@ class Containment:
             return
         await supervisor.is_settled.wait()
         # The failure of a spare leaves the supervisor to the open containment.
-        if not self._is_emptied and (self._is_open or supervisor.error):
+        if not self.is_emptied and (self._is_open or supervisor.error):
             supervisor.kill()
             await asyncio.shield(supervisor.task)
             self.error = self.error or supervisor.error
@@ -211,7 +212,7 @@ class Containment:
 
     def _time_out_close(self, first_cpu_time_s: float, extensions: Iterator[float] | None) -> None:
         self.receive_messages()  # This agent may have been stopped.
-        if self._is_emptied:
+        if self.is_emptied:
             return
         extensions = extensions or iterate_extensions(
             self.supervisor_pid, self._settings.daemon_tag, first_cpu_time_s, MAX_CLOSE_EXTENSION_COUNT
