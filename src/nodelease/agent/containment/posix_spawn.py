@@ -11,6 +11,7 @@ from collections.abc import Mapping, Sequence
 
 _SETPGROUP, _SETSIGDEF, _SETSIGMASK = 0x02, 0x04, 0x08
 _OPAQUE_WORD_COUNT = 128  # Above the sizes of sigset_t, posix_spawnattr_t and posix_spawn_file_actions_t.
+_FIRST_CLOSED_DESCRIPTOR, _MAX_CLOSED_COUNT = 3, 1024
 
 _NULL_POINTER = bytes(ctypes.sizeof(ctypes.c_void_p))
 _CONTENT_OFFSET = bytes.__basicsize__ - 1  # Of the characters in the object. The size includes the null byte.
@@ -20,6 +21,8 @@ _nonblocking_libc = ctypes.PyDLL(None)  # Its calls keep the GIL.
 _posix_spawn = _libc.posix_spawn
 _initialize_actions = _nonblocking_libc.posix_spawn_file_actions_init
 _add_dup2_action = _nonblocking_libc.posix_spawn_file_actions_adddup2
+_add_close_action = _nonblocking_libc.posix_spawn_file_actions_addclose
+_add_closefrom_action = getattr(_nonblocking_libc, "posix_spawn_file_actions_addclosefrom_np", None)
 _add_chdir_action = _nonblocking_libc.posix_spawn_file_actions_addchdir_np
 _Opaque = ctypes.c_long * _OPAQUE_WORD_COUNT
 
@@ -47,6 +50,14 @@ class _FileActions:
             raise ValueError("embedded null byte")
         for target, source in descriptors:
             _check_error(_add_dup2_action(self.buffer, source, target))
+        # Otherwise a path could lead through /proc/self/fd into a directory that the caller holds open.
+        if _add_closefrom_action is not None:
+            _check_error(_add_closefrom_action(self.buffer, _FIRST_CLOSED_DESCRIPTOR))
+        else:  # Before glibc 2.34.
+            for descriptor in range(
+                _FIRST_CLOSED_DESCRIPTOR, min(os.sysconf("SC_OPEN_MAX"), _MAX_CLOSED_COUNT)
+            ):
+                _check_error(_add_close_action(self.buffer, descriptor))
         directory = os.fsencode(working_directory)
         _check_error(_add_chdir_action(self.buffer, directory))
 
