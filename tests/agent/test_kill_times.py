@@ -1,5 +1,7 @@
 """When the kernel timer of a pilot's node fires."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
 
@@ -67,13 +69,17 @@ def test_loan_has_time_for_memory_that_no_prediction_has_covered():
     assert run_fence(LOAN) + exit_duration_s <= LOAN.end_by_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a suspension pauses only tasks' time limits")
 def test_suspension_counts_against_no_walltime():
     fence = Driver([RANK_GRANT, True]).fence
-    fence.handle_suspension(1.0)
-    fence.handle_resumption(RANK_GRANT.end_by_s - 1)
-    fence.handle_timer(RANK_GRANT.end_by_s + 1)
+    end_by_s = RANK_GRANT.end_by_s
+    assert SetKillTimer(math.inf) in fence.handle_suspension(1.0)
+    fence.handle_timer(end_by_s + 1)  # It can precede the handler of SIGCONT.
+    effects = fence.handle_resumption(end_by_s + 1)
+    assert SetKillTimer(2 * end_by_s) in effects and effects[-1].report.start_delay_s == end_by_s
+    fence.handle_timer(2 * end_by_s - 1)
     assert fence.state == "owned"
+    fence.handle_timer(2 * end_by_s)
+    assert fence.state == "ended"
 
 
 @pytest.mark.parametrize(("arrival_s", "is_signalled"), [(1.0, True), (4.0, True), (6.0, False)])

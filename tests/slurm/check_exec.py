@@ -212,10 +212,15 @@ def test_nodes_with_unequal_gpu_counts_have_all_of_them(tmp_path):
     assert {node["labels"]["host"]: node["gpus"] for node in nodes} == {"n6": 1, "n7": 2, "n8": 2}
 
 
-def test_suspension_counts_against_no_time_limit(tmp_path):
+@pytest.mark.parametrize(
+    "submission",
+    ["task submit --pilot work --time-limit 10s", "job submit --nodes 1 --walltime 10s"],
+    ids=["task", "job"],
+)
+def test_suspension_counts_against_no_time_limit(tmp_path, submission):
     task = "touch started; for step in 1 2 3 4 5; do sleep 1; done"
-    submit_task = f"nodelease task submit --pilot work --time-limit 10s --wait -- sh -c '{task}'\n"
-    job_id = submit_job(tmp_path, "n4", START_PILOT + submit_task)
+    script = f"nodelease {submission} --wait -- sh -c '{task}'\n"
+    job_id = submit_job(tmp_path, "n4", START_PILOT + script if "--pilot" in submission else script)
     wait_until((tmp_path / "started").exists, WAIT_TIMEOUT_S, "the task's start")
     run_command("scontrol", "suspend", job_id)
     time.sleep(13)

@@ -218,6 +218,7 @@ class Fence:
         """The arguments are those of `RankStarted`, for all ranks of the node."""
         if (ownership := self._get_live_ownership()) is not None:
             ownership.is_started, rank = is_started, ownership.grant.rank_command
+            ownership.is_walltime_paused |= is_started and self._suspended_at_s is not None
             if is_started and rank is not None and ownership.is_active and now_s < ownership.end_at_s:
                 ownership.apply_start_delay(rank, started_at_s)
             if not is_started:
@@ -282,10 +283,12 @@ class Fence:
         return self._finish_step(now_s)
 
     def handle_suspension(self, now_s: float) -> list[Effect]:
-        """A batch system is about to stop every process. No task's time limit runs until the resumption."""
+        """A batch system is about to stop every process. No time limit or walltime runs meanwhile."""
+        self._apply_deadlines(now_s)
         if self._suspended_at_s is None:
             self._suspended_at_s = now_s
         if (ownership := self._get_live_ownership()) is not None:
+            ownership.is_walltime_paused |= ownership.is_started and ownership.is_active
             self._effects.append(SetTimeLimits([(key, math.inf) for key, _ in ownership.list_time_limits()]))
         return self._finish_step(now_s)
 
@@ -295,6 +298,8 @@ class Fence:
             for attempt in ownership.running.values():
                 attempt.time_out_at_s += now_s - max(suspended_at_s, attempt.started_at_s)
             self._effects.append(SetTimeLimits(ownership.list_time_limits()))
+            ownership.resume_walltime(now_s - suspended_at_s)
+            self._request_report()
         return self._finish_step(now_s)
 
     def handle_unsaved_outcome(self, queue_id: str, outcome: Outcome, now_s: float) -> list[Effect]:

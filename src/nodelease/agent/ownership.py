@@ -73,7 +73,8 @@ class Ownership:
         self._renewed_until_s = self.lease_until_s  # Without the node's own extensions.
         self.running: dict[AttemptId, RunningAttempt] = {}
         self.is_started = False
-        self.start_delay_s = 0.0
+        self.start_delay_s = 0.0  # A suspension adds to it.
+        self.is_walltime_paused = False
         self.exit_code: int | None = None
         self.is_interrupted = False  # As in `NodeReport`, as is the next.
         self.kill_reason = ""
@@ -118,7 +119,11 @@ class Ownership:
     @property
     def end_at_s(self) -> float:
         """When the agent closes the containment for the walltime or the return time."""
-        return self.end_by_s - self._end_margin_s - ORDERLY_END_LEAD_S
+        return self._last_time_s - ORDERLY_END_LEAD_S
+
+    @property
+    def _last_time_s(self) -> float:
+        return math.inf if self.is_walltime_paused else self.end_by_s - self._end_margin_s
 
     @property
     def postponement_at_s(self) -> float:
@@ -144,7 +149,7 @@ class Ownership:
     @property
     def max_kill_at_s(self) -> float:
         """Even a pilot's starved init, which holds results, is killed then."""
-        return min(self.lease_until_s, self.end_by_s - self._end_margin_s)
+        return min(self.lease_until_s, self._last_time_s)
 
     @property
     def faulty_at_s(self) -> float:
@@ -308,6 +313,13 @@ class Ownership:
         if rank.granted_at_s is not None and now_s > rank.granted_at_s + max_delay_s:
             self.start_delay_s = now_s - rank.granted_at_s
             self.end_by_s = max(self.end_by_s, now_s + rank.walltime_s)
+
+    def resume_walltime(self, suspension_s: float) -> None:
+        """The report makes the leader move the run's end as far."""
+        if self.is_walltime_paused:
+            self.is_walltime_paused = False
+            self.end_by_s += suspension_s
+            self.start_delay_s += suspension_s
 
     def start_rank(self, rank: RankCommand, now_s: float) -> StartProcess:
         attempt = RunningAttempt(now_s, self._node.slots, 0, tuple(range(self._node.gpus)))
