@@ -4,7 +4,5 @@ Each was found by a reading of the code, and has a test that is expected to fail
 
 | Bug | Cause | Test |
 | --- | --- | --- |
-| An urgent Slurm script starts late | Unless the bridge refuses the start in time, only a comparison of two wall clocks does | `tests/slurm/test_script_faults.py` |
-| A [suspension](slurm-suspension.md) counts against a walltime | Only the time limits of tasks pause | `tests/agent/test_kill_times.py` |
 | A purge leaves the output of a lost attempt of 0.4.0 | Its outcome names no files | `tests/pilot/test_publisher.py` |
 | The [check of a program](program-check-trusts-client.md) misses a shared library | It does not run the loader | `tests/agent/test_program_lookup.py` |

@@ -54,13 +54,16 @@ def explain_missing_program(
 
 
 def _read_interpreters(path: str) -> list[str]:
-    """Return the programs that a script's first line names: a path, and the one that `env` searches for."""
     try:
         with open(path, "rb") as file:
-            match = _SHEBANG_PATTERN.match(file.readline(_MAX_SHEBANG_BYTES))
+            return parse_interpreters(file.readline(_MAX_SHEBANG_BYTES))
     except PermissionError:  # A binary can be executable without being readable.
         return []
-    if match is None:
+
+
+def parse_interpreters(first_line: bytes) -> list[str]:
+    """Return the programs that a script's first line names: a path, and the one that `env` searches for."""
+    if (match := _SHEBANG_PATTERN.match(first_line)) is None:
         return []
     interpreter, argument = os.fsdecode(match[1]), os.fsdecode(match[2])
     env_match = _ENV_PROGRAM_PATTERN.fullmatch(argument) if os.path.basename(interpreter) == "env" else None

@@ -431,6 +431,19 @@ def test_transfer_gets_only_nodes_that_suit_its_job(cluster, requirements, expec
     assert len(cluster.list_nodes_of("pilot:a")) == (2 if expected_nodes else 4)
 
 
+def test_transfer_lists_its_candidates_and_then_its_deadline_on_each_clock(cluster):
+    cluster.add_holders("h4", kernel_boot_id="boot4")
+    assert cluster.sync_pool().transfers[0].candidate_nodes == ["h4", "h1", "h2", "h3"]
+    build_report = cluster.agents["h4"].build_report
+    cluster.agents["h4"].build_report = lambda now_s: replace(build_report(now_s), clock_s=now_s + 100)
+    cluster.report_job("held")
+    cluster.advance_time(2)
+    [transfer] = cluster.sync_pool().transfers
+    assert (transfer.candidate_nodes, sorted(transfer.start_limits)) == ([], ["h2", "h4"])
+    boot_id, time_s = transfer.start_limits["h4"]
+    assert boot_id == "boot4" and -0.5 < time_s - (cluster.now_s + transfer.remaining_s + 100) <= 0
+
+
 def test_transfer_key_is_not_repeated_after_a_restore(cluster):
     [before] = cluster.sync_pool().transfers
     cluster.scheduler.ledger.runs["urgent:u1"].record.generation_base += 2**40

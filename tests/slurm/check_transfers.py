@@ -3,9 +3,11 @@
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
+from unittest import mock
 
 import pytest
 
@@ -64,17 +66,11 @@ def test_urgent_script_is_granted_under_defer(start_site):
     assert check_gate(site).requeued_task_count == 3 * 2
 
 
-class RepeatedTaskError(Exception):
-    pass
-
-
-LOST_SPOOL = pytest.mark.xfail(strict=True, raises=RepeatedTaskError, reason="a holder's spool ends with it")
-
-
-@pytest.mark.parametrize("is_batch_script", [False, pytest.param(True, marks=LOST_SPOOL)])
-def test_finished_task_runs_once_if_its_sync_outlasts_a_deadline(
+@pytest.mark.parametrize("is_batch_script", [False, True])
+def test_result_whose_sync_outlasts_a_deadline_is_complete(
     start_site, patch_daemons, tmp_path, is_batch_script
 ):
+    """Slurm kills the process that syncs before it starts a script, so only then does the task run again."""
     site = start_site(starts_bridge=False, max_nodes=1, min_nodes=1)
     (marker_path := tmp_path / "hung").touch()
     patch_daemons(f"block_syncs({str(marker_path)!r})")
@@ -89,8 +85,10 @@ def test_finished_task_runs_once_if_its_sync_outlasts_a_deadline(
     assert client.request_urgent([str(script_path)], start_after_s=2, **terms).status == "granted"
     marker_path.unlink()
     wait_for(lambda: client.get_task("work", 1).state == "succeeded")
-    if runs_path.read_text() != "run\n":
-        raise RepeatedTaskError(client.get_task("work", 1).attempts)
+    outcomes = [attempt.outcome for attempt in client.get_task("work", 1).attempts]
+    assert outcomes == (["lost", "exited"] if is_batch_script else ["exited"])
+    assert runs_path.read_text() == "run\n" * len(outcomes)
+    assert client.read_task_logs("work", 1) == subprocess.check_output(["seq", "20000"])
 
 
 def request_script(site, directory, *arguments, options=("--nodes=2",)):
@@ -210,10 +208,22 @@ def test_holder_that_stops_after_the_commit_is_cancelled(start_site):
     check_gate(site)
 
 
-def test_script_that_slurm_does_not_start_is_refused_by_the_deadline(start_site):
-    site = start_site()
+def start_site_that_fails_after_a_handoff(start_site, directory):
+    """The urgent partition goes down when the bridge names the nodes of a job, so no check foresees it."""
+    (path := directory / "scontrol").write_text(
+        f'#!/bin/sh\ncase "$*" in *ReqNodeList=*) {shutil.which("scontrol")} update PartitionName=urgent '
+        f'State=DOWN;; esac\nexec {shutil.which("scontrol")} "$@"\n'
+    )
+    path.chmod(0o755)
+    site = start_site(starts_bridge=False)
+    with mock.patch.dict(os.environ, PATH=f"{directory}:{os.environ['PATH']}"):
+        site.start_bridge()
     fill_pool(site)
-    run_slurm_command("scontrol", "update", "PartitionName=urgent", "State=DOWN")
+    return site
+
+
+def test_script_that_slurm_does_not_start_is_refused_by_the_deadline(start_site, tmp_path):
+    site = start_site_that_fails_after_a_handoff(start_site, tmp_path)
     call = site.workload.request_urgent(3, deadline_s=20)
     assert call.status == "refused" and "PartitionDown" in call.reason
     run_slurm_command("scontrol", "update", "PartitionName=urgent", "State=UP")
@@ -221,10 +231,8 @@ def test_script_that_slurm_does_not_start_is_refused_by_the_deadline(start_site)
     check_gate(site)
 
 
-def test_script_never_starts_late_while_the_bridge_is_down(start_site):
-    site = start_site()
-    fill_pool(site)
-    run_slurm_command("scontrol", "update", "PartitionName=urgent", "State=DOWN")
+def test_script_never_starts_late_while_the_bridge_is_down(start_site, tmp_path):
+    site = start_site_that_fails_after_a_handoff(start_site, tmp_path)
     future = start_thread(lambda: site.workload.request_urgent(3, deadline_s=20))
     wait_for(lambda: len(list_holders("RUNNING")) == NODE_COUNT - 3)
     site.kill_bridge()

@@ -36,6 +36,7 @@ def start_site(base_port):
             pass_spacing=PASS_SPACING,
             replicas=1,
             reclaim_grace_s=5,
+            files=None,
             **pool,
         ):
             site = stack.enter_context(
@@ -49,6 +50,7 @@ def start_site(base_port):
                         "replicas": replicas,
                         "policy": {"reclaim_grace_s": reclaim_grace_s, "urgent_headroom_nodes": 0},
                     },
+                    files=files or {},
                     task_duration_s=task_duration_s,
                 )
             )

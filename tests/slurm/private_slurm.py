@@ -14,7 +14,7 @@ import socket
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 from nodelease import linux
@@ -40,6 +40,12 @@ mount --bind "$0" /etc/hosts
 trap 'rm "$0"' EXIT  # No earlier, because nothing can be mounted over a deleted file.
 "$@"
 exit
+"""
+# slurmd takes the parent of the cgroup of its PID 1 for the root.
+_CGROUP_SCRIPT = """unset INVOCATION_ID
+mkdir -p /sys/fs/cgroup/{0}/init
+for path in . {0}; do echo +cpu +cpuset +memory > /sys/fs/cgroup/$path/cgroup.subtree_control; done
+echo 0 > /sys/fs/cgroup/{0}/init/cgroup.procs
 """
 
 
@@ -79,6 +85,12 @@ def run_slurm_command(*argv: str, script: str | None = None) -> str:
     if process.returncode != 0:
         raise NodeleaseError(f"{argv} exited with {process.returncode}: {process.stderr.strip()}")
     return process.stdout.strip()
+
+
+def list_default_files() -> dict[str, str]:
+    """From 24.05 on, slurmd would use this machine's cgroups even without a plugin that needs them."""
+    version = tuple(map(int, run_slurm_command("slurmctld", "-V").split()[-1].split(".")[:2]))
+    return {"cgroup.conf": "CgroupPlugin=disabled\n"} if version >= (24, 5) else {}
 
 
 class PrivateSlurm:
@@ -128,6 +140,9 @@ class PrivateSlurm:
         """
         linux.unshare_namespaces(linux.CLONE_NEWPID)  # `unshare --fork` would use one more pid for each node.
         command = f"hostname {name} && slurmd -D -N {name}; exit"
+        if "proctrack/cgroup" in self.config_path.read_text():
+            assert os.environ["IS_GUEST"]
+            command = _CGROUP_SCRIPT.format(name) + command
         self._start_daemon(name, "unshare", "--uts", "--mount-proc", "sh", "-c", command)
 
     def _start_munge(self) -> None:
@@ -193,13 +208,17 @@ def replace_config_lines(lines: Sequence[str], new_lines: Sequence[str]) -> list
 
 @contextlib.contextmanager
 def start_private_slurm(
-    node_count: int, cpu_count: int = 2, config_lines: Sequence[str] = (), base_port: int = BASE_PORT
+    node_count: int,
+    cpu_count: int = 2,
+    config_lines: Sequence[str] = (),
+    base_port: int = BASE_PORT,
+    files: Mapping[str, str] = {},
 ) -> Iterator[PrivateSlurm]:
     """Yield a Slurm whose nodes are all idle, with SLURM_CONF set in this process's environment.
 
     Each of `config_lines` replaces the lines of `format_config` that have the same first key. The daemons use
     the ports from `base_port` to `base_port + node_count`. On exit, every process that was started with that
-    SLURM_CONF is killed, with its descendants.
+    SLURM_CONF is killed, with its descendants. `files` has the texts of further files beside slurm.conf.
     """
     if _NAMESPACE_VARIABLE not in os.environ or socket.gethostname() != HEAD_HOST:
         raise NodeleaseError(f"call enter_namespaces first, or run the command with `python -m {__name__}`")
@@ -214,6 +233,8 @@ def start_private_slurm(
         slurm.config_path.write_text(config)
         if any(line.startswith("GresTypes=") for line in config_lines):  # Any device file stands for a GPU.
             (slurm.directory / "gres.conf").write_text("Name=gpu File=/dev/null\nName=gpu File=/dev/zero\n")
+        for name, text in {**list_default_files(), **files}.items():
+            (slurm.directory / name).write_text(text)
         os.environ["SLURM_CONF"] = str(slurm.config_path)
         try:
             slurm._start_munge()

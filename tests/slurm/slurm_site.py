@@ -98,6 +98,7 @@ def start_slurm_site(
     base_port: int = BASE_PORT,
     cluster_options: Mapping[str, Any] = {},
     workload_type: type[Any] = SlurmWorkload,
+    files: Mapping[str, str] = {},
     **workload_options: Any,
 ) -> Iterator[SlurmSite]:
     """Yield a site whose bridge is not started yet. `pool` overrides keys of site.toml's [pool] table."""
@@ -110,7 +111,7 @@ def start_slurm_site(
         _drain_local_node(cluster.client_config_path)
         slurm = stack.enter_context(
             start_private_slurm(
-                node_count, slots, replace_config_lines(CONFIG_LINES, config_lines), base_port
+                node_count, slots, replace_config_lines(CONFIG_LINES, config_lines), base_port, files
             )
         )
         workload = stack.enter_context(

@@ -47,9 +47,11 @@ def directories(tmp_path):
 def create_job(tmp_path, directories):
     def create(text, start_within_s=600):
         directory = directories.create_directory("scan.5", pwd.getpwuid(os.geteuid()))
-        directories.permit_start("scan.5")
+        directories.permit_start("scan.5", None)
         script = BatchScript("scan.sh", text)
-        wrapper = script.create_wrapper(directory, time.time() + start_within_s, ["ä 'b"], {"SAMPLE": "7"})
+        wrapper = script.create_wrapper(
+            directory, time.time() + start_within_s, ["ä 'b"], {"SAMPLE": "7"}, 600
+        )
         (path := tmp_path / "slurm_script").write_bytes(wrapper)
         path.chmod(0o700)
         return path

@@ -15,7 +15,7 @@ from nodelease.integrations.slurm.batch_system import ScriptPendingError
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
 from nodelease.protocol.message import Command
 from tests.slurm.test_bridge import TRANSFER
-from tests.slurm.test_scripts import JOB, NODES
+from tests.slurm.test_scripts import JOB
 
 PARTITION = {"PartitionName": "urgent", "MaxTime": "01:00:00", "MaxNodes": "4", "MinNodes": "2"}
 
@@ -67,7 +67,7 @@ def slurm(tmp_path, monkeypatch):
 def test_script_with_an_export_line_gets_its_variables_and_its_submit_directory(slurm):
     argv = slurm.submit_script("#SBATCH --export=NONE\necho $SAMPLE $SLURM_SUBMIT_DIR")
     assert "--export=ALL" not in argv
-    slurm.system.permit_script(TRANSFER.key)
+    slurm.system.permit_script(TRANSFER.key, None)
     assert slurm.run_job(SLURM_SUBMIT_DIR="/") == f"7 {slurm.directory}\n"
 
 
@@ -96,7 +96,7 @@ def test_script_beyond_a_limit_of_the_partition_gets_no_job(slurm, fields, limit
 def test_job_that_somebody_else_has_released_does_not_start_its_script(slurm):
     slurm.submit_script("echo started")
     assert slurm.run_job() == ""
-    slurm.system.permit_script(TRANSFER.key)
+    slurm.system.permit_script(TRANSFER.key, None)
     assert slurm.run_job() == "started\n"
 
 
@@ -118,26 +118,8 @@ def test_release_on_fewer_nodes_lowers_the_derived_totals(slurm, line, tasks_per
 
 def test_script_on_fewer_nodes_gets_a_lower_task_count(slurm):
     slurm.submit_script("echo $SLURM_NTASKS")
-    slurm.system.permit_script(TRANSFER.key)
+    slurm.system.permit_script(TRANSFER.key, None)
     assert slurm.run_job(SLURM_NTASKS="8", SLURM_NTASKS_PER_NODE="2", SLURM_JOB_NUM_NODES="3") == "6\n"
-
-
-@pytest.mark.parametrize(
-    ("node_fields", "reservation_fields", "expected_nodes"),
-    [
-        ({"State": "ALLOCATED+DRAIN"}, {"Nodes": "(null)"}, ["n1"]),
-        ({}, {}, ["n3"]),
-        ({}, {"Flags": "MAGNETIC"}, ["n3"]),
-        ({}, {"Flags": "MAGNETIC,FLEX"}, []),
-        ({}, {"MaxStartDelay": "00:10:00"}, []),
-    ],
-)
-def test_drains_and_reservations_exclude_nodes(slurm, node_fields, reservation_fields, expected_nodes):
-    reservation = {"ReservationName": "maintenance", "StartTime": "1", "EndTime": str(2**40), "Nodes": "n3"}
-    slurm.records["job"] = [{"JobId": "9", "TimeLimit": "00:05:00"} | JOB]
-    slurm.records["nodes"] = [{"NodeName": ""} | node for node in (NODES[0] | node_fields, *NODES[1:])]
-    slurm.records["reservations"] = [reservation | reservation_fields]
-    assert slurm.system.read_requirements("9").excluded_nodes == expected_nodes
 
 
 @pytest.mark.parametrize(("name", "comment"), [("sample-7", TRANSFER.key), ("nl-transfer", "50%")])
@@ -162,10 +144,10 @@ def test_hung_script_does_not_block_the_submission_of_another(slurm, monkeypatch
         has_recovered.wait(60)
         return read_script(path, account)
 
-    has_recovered, read_script = threading.Event(), scripts.read_script
+    has_recovered, read_script = threading.Event(), commands.read_script
     with monkeypatch.context() as patch:
         patch.setattr(scripts, "SCRIPT_WAIT_S", 0.01)
-        patch.setattr(scripts, "read_script", read_after_recovery)
+        patch.setattr(commands, "read_script", read_after_recovery)
         with pytest.raises(ScriptPendingError):
             slurm.submit_script("true", key="hung.4")
     assert f"--comment={TRANSFER.key}" in slurm.submit_script("true")

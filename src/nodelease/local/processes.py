@@ -7,12 +7,12 @@ import signal
 import time
 from collections import defaultdict
 from collections.abc import Collection
-from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
 from msgspec import Struct
 
+from nodelease.protocol.clock import read_kernel_boot_id
 from nodelease.protocol.errors import NodeleaseError
 
 KILL_TIMEOUT_S = 120.0
@@ -44,7 +44,7 @@ def read_status(pid: int) -> ProcessStatus | None:
     state, parent_pid, thread_count, start_ticks = (fields[index] for index in (0, 1, 17, 19))
     if state in (b"Z", b"X") and int(thread_count) <= 1:
         return None
-    return ProcessStatus(ProcessId(pid, int(start_ticks), _read_boot_id()), int(parent_pid))
+    return ProcessStatus(ProcessId(pid, int(start_ticks), read_kernel_boot_id()), int(parent_pid))
 
 
 def find_status(process_id: ProcessId) -> ProcessStatus | None:
@@ -110,8 +110,3 @@ def _read_environment(pid: int) -> list[bytes]:
         return Path(f"/proc/{pid}/environ").read_bytes().split(b"\0")
     except OSError:
         return []
-
-
-@cache
-def _read_boot_id() -> str:
-    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()

@@ -2,6 +2,8 @@
 
 import math
 import time
+from functools import cache
+from pathlib import Path
 
 # The largest relative rate difference between two clocks for which conversions stay conservative.
 MAX_CLOCK_DRIFT = 2e-4
@@ -10,6 +12,12 @@ MAX_CLOCK_DRIFT = 2e-4
 def read_clock_s() -> float:
     """Return the clock of all local deadlines. It counts suspended time and ignores wall-clock steps."""
     return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+@cache
+def read_kernel_boot_id() -> str:
+    """Readings of `read_clock_s` are comparable while it stays the same."""
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
 class PeerClock:

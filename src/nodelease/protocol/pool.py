@@ -3,7 +3,7 @@
 Both state a complete state, so a repeated or lost call is harmless. Every `*_s` is a duration.
 """
 
-from typing import Annotated, Literal
+from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct
 from msgspec.structs import force_setattr
@@ -129,6 +129,13 @@ class PoolNode(Struct, frozen=True):
     is_spare: bool = False  # A guaranteed holder that only a pilot needs.
 
 
+class StartLimit(NamedTuple):
+    """The latest start of a script, on the monotonic clock of one of its nodes."""
+
+    kernel_boot_id: str  # Of the boot to which that clock belongs. Empty if it is unknown.
+    time_s: float
+
+
 class Transfer(Struct, frozen=True, kw_only=True):
     """An open urgent request whose command is a batch script."""
 
@@ -145,6 +152,10 @@ class Transfer(Struct, frozen=True, kw_only=True):
     has_unsaved_results: bool = (
         False  # The end of the nodes' holders would lose them, and there is time to wait.
     )
+    min_node_count: int = 0  # 0: `node_count`.
+    start_after_s: float = 0.0
+    candidate_nodes: list[str] = []  # Until the commit, those that it could get. The likeliest are first.
+    start_limits: dict[str, StartLimit] | None = None  # For those of `nodes` whose clocks are known.
 
 
 class PoolState(Struct, frozen=True, kw_only=True):

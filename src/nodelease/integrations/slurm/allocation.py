@@ -90,7 +90,9 @@ def _create_step_command(
 ) -> list[str]:
     script = f'exec "$@" $(({first_index} + SLURM_NODEID)) "$SLURMD_NODENAME" "$SLURM_CPUS_ON_NODE"'
     return [
-        *("env", *(f"--unset={name}" for name in _GPU_OPTION_VARIABLES), "srun"),
+        *("env", *(f"--unset={name}" for name in _GPU_OPTION_VARIABLES)),
+        "SLURM_OOM_KILL_STEP=0",  # With OOMKillStep, one task's lack of memory would kill every agent.
+        "srun",
         "--job-name=nodelease-agent",
         f"--nodes={node_count}",
         f"--ntasks={node_count}",

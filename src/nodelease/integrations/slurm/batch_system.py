@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Literal, Protocol
 
 from nodelease.protocol.errors import UnavailableError
-from nodelease.protocol.pool import AcquisitionReport, NodeType, ScriptRequirements, Transfer
+from nodelease.protocol.pool import AcquisitionReport, NodeType, ScriptRequirements, StartLimit, Transfer
 
 # A shortened holder still ends before the maintenance if it waits this long, and is then submitted anew.
 # With --time-min instead, Slurm's backfill gave the elements of an array the minimum.
@@ -20,7 +20,7 @@ HolderKind = Literal["holder", "short", "loan", "guaranteed"]  # short: it ends 
 # not_started: it has ended without ever having had nodes.
 JobState = Literal["held", "pending", "running", "ending", "succeeded", "failed", "not_started"]
 # Of an urgent script itself. Its job may run before it starts, and the batch system may forget the job.
-ScriptState = Literal["succeeded", "failed", "refused", "started", "pending"]
+ScriptState = Literal["succeeded", "failed", "timed_out", "refused", "started", "pending"]
 
 
 class JobLimitError(UnavailableError):
@@ -28,7 +28,7 @@ class JobLimitError(UnavailableError):
 
 
 class ScriptPendingError(UnavailableError):
-    """Nothing was submitted, because the script's file system has not answered yet."""
+    """The call has done nothing, because the script's file system has not answered yet."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -140,9 +140,10 @@ class BatchSystem(Protocol):
     def submit_transfer(self, transfer: Transfer, start_within_s: float) -> None:
         """Submit the script as a held job that never starts after `start_within_s`."""
 
-    def read_requirements(self, job_id: str) -> ScriptRequirements: ...
+    def read_requirements(self, job_id: str, transfer: Transfer) -> ScriptRequirements | str:
+        """Return the nodes on which the held job can start, or why it cannot start on any."""
 
-    def permit_script(self, key: str) -> None:
+    def permit_script(self, key: str, start_limits: Mapping[str, StartLimit] | None) -> None:
         """Let the script start. A job that its user releases earlier ends without starting it."""
 
     def refuse_script(self, key: str) -> None:

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from nodelease.integrations.slurm.batch_system import NodeOrder, Window
-from nodelease.protocol.pool import Transfer
+from nodelease.protocol.pool import StartLimit, Transfer
 
 
 @dataclass(frozen=True)
@@ -59,6 +59,7 @@ class SubmitTransfer:
 @dataclass(frozen=True)
 class ReadRequirements:
     job_id: str
+    transfer: Transfer
 
 
 @dataclass(frozen=True)
@@ -79,6 +80,7 @@ class ReleaseJob:
     # For `cancel_jobs`, directly afterwards. The batch system would otherwise preempt them one by one.
     holder_ids: list[str]
     key: str
+    start_limits: dict[str, StartLimit] | None = None
 
 
 @dataclass(frozen=True)

@@ -14,6 +14,11 @@ from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.host_lists import format_ordered_host_list, get_sort_key
 
 COMMAND_TIMEOUT_S = 20.0
+JOB_LIMIT_PATTERN = r"(Max|Grp)SubmitJob"  # In sbatch's error, such as QOSMaxSubmitJobPerUserLimit.
+MAX_NODE_LIST_LENGTH = 100_000  # Linux limits one argument of a command to 128 KiB.
+OUTAGE_PATTERN = re.compile(
+    r"contact slurm|timed out|Zero Bytes|Connection|COMMAND_TIMEOUT_S|cannot run", re.I
+)
 
 # A user's defaults, such as SQUEUE_PARTITION, would hide jobs or change submissions.
 _DROPPED_PREFIXES = ("SBATCH_", "SCANCEL_", "SCONTROL_", "SINFO_", "SQUEUE_", "SLURM_", "NODELEASE_")

@@ -14,6 +14,7 @@ import time
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from ClusterShell.NodeSet import NodeSet
@@ -37,6 +38,8 @@ from nodelease.integrations.slurm.batch_system import (
     Window,
 )
 from nodelease.integrations.slurm.command_line import (
+    JOB_LIMIT_PATTERN,
+    MAX_NODE_LIST_LENGTH,
     format_node_list,
     get_site_variables,
     list_node_states,
@@ -45,18 +48,21 @@ from nodelease.integrations.slurm.command_line import (
     run_command,
     show_records,
 )
-from nodelease.integrations.slurm.node_types import apply_pool_settings, read_node_types
+from nodelease.integrations.slurm.node_types import apply_pool_settings, read_memory_request, read_node_types
 from nodelease.integrations.slurm.policy import read_configuration, read_policy, read_settings
-from nodelease.integrations.slurm.requirements import (
-    TASKS_PER_NODE_KEY,
-    compute_requirements,
-    list_reserved_nodes,
-    parse_count,
+from nodelease.integrations.slurm.requirements import TASKS_PER_NODE_KEY, parse_count
+from nodelease.integrations.slurm.script_files import ScriptFileChecker
+from nodelease.integrations.slurm.scripts import (
+    BackgroundReader,
+    BatchScript,
+    ScriptDirectories,
+    parse_interpreter_line,
+    read_script,
 )
-from nodelease.integrations.slurm.scripts import BatchScript, ScriptDirectories, ScriptReader
+from nodelease.integrations.slurm.start_check import StartCheck
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
 from nodelease.protocol.inheritance import unpack_variables
-from nodelease.protocol.pool import AcquisitionReport, NodeType, ScriptRequirements, Transfer
+from nodelease.protocol.pool import AcquisitionReport, NodeType, ScriptRequirements, StartLimit, Transfer
 
 JOB_FIELDS = ("%i", "%j", "%u", "%T", "%Q", "%N", "%S", "%e", "%r", "%k")
 JOB_KINDS: tuple[JobKind, ...] = ("holder", "loan", "preemptor", "transfer")  # Each has its own job name.
@@ -80,8 +86,6 @@ BLOCKING_REASON_PREFIXES = (
     "ReqNodeNotAvail",
 )
 NODE_WAIT_REASON_PREFIXES = ("Resources", "Priority", "Nodes required")
-JOB_LIMIT_PATTERN = r"(Max|Grp)SubmitJob"  # In sbatch's error, such as QOSMaxSubmitJobPerUserLimit.
-MAX_NODE_LIST_LENGTH = 100_000  # Linux limits one argument of a command to 128 KiB.
 MAX_UNSPACED_NODE_COUNT = 400  # See journal/slurm-congestion.md, also for the next.
 MIN_PASS_INTERVAL_US = 200_000
 MAX_LISTING_COUNT = 5
@@ -96,7 +100,9 @@ class SlurmSystem:
         self._site_config_path = site_config_path.absolute()
         self._log_directory = output_directory / HOLDER_DIRECTORY_NAME
         self._scripts = ScriptDirectories(output_directory.absolute() / "scripts")
-        self._script_reader = ScriptReader()
+        self._script_reader = BackgroundReader[BatchScript]()
+        self._requirement_reader = BackgroundReader[ScriptRequirements | str]()
+        self._file_checker = ScriptFileChecker()
         self._relabeled_keys: dict[str, str] = {}  # By job id, so that each job is identified once.
         self._script_error = ""  # Of the latest read, so that it is logged once.
         self._names = {kind: f"{pool.job_name}-{kind}" for kind in JOB_KINDS}
@@ -203,7 +209,10 @@ class SlurmSystem:
 
     def list_node_types(self) -> dict[str, NodeType]:
         node_types = read_node_types(partition=self._pool.partition)
-        return {name: apply_pool_settings(node_type, self._pool) for name, node_type in node_types.items()}
+        memory = read_memory_request(read_settings(), _read_partition(self._pool.partition))
+        return {
+            name: apply_pool_settings(memory.limit_node_type(t), self._pool) for name, t in node_types.items()
+        }
 
     def submit_holders(self, count: int, excluded_nodes: Collection[str], key: str) -> None:
         pool, options = self._pool, [f"--comment={HOLDER_COMMENT_PREFIX}{key}"] if key else []
@@ -244,17 +253,21 @@ class SlurmSystem:
         other_nodes = list_node_states(str(self._pool.loan_partition)).keys() - window.nodes
         self._submit_array("loan", str(self._pool.loan_partition), count, time_limit_s, other_nodes, deadline)
 
-    def submit_transfer(self, transfer: Transfer, start_within_s: float) -> None:
+    def _find_account(self, transfer: Transfer) -> pwd.struct_passwd:
         try:
             account = pwd.getpwnam(transfer.user) if self._is_root else pwd.getpwuid(os.geteuid())
         except KeyError:
             raise InvalidInputError(f"user={transfer.user!r} has no account on the bridge's host") from None
         if self._is_root and (alias_error := describe_root_alias(transfer.user, account)):
             raise InvalidInputError(alias_error)
+        return account
+
+    def submit_transfer(self, transfer: Transfer, start_within_s: float) -> None:
+        account = self._find_account(transfer)
         command, minute_count = transfer.command, math.ceil(transfer.walltime_s / 60)
         latest_start_time = time.time() + start_within_s
         script_path = os.path.join(command.working_directory, command.argv[0])
-        script = self._script_reader.fetch_script(transfer.key, script_path, account)
+        script = self._script_reader.fetch_value(transfer.key, partial(read_script, script_path, account))
         has_export_line, has_chdir_line = script.has_option("--export"), script.has_option("--chdir", "-D")
         variables = command.environment if has_export_line else {}  # That line may discard the file below.
         wrapper = script.create_wrapper(
@@ -262,6 +275,7 @@ class SlurmSystem:
             latest_start_time,
             list(command.argv[1:]),
             variables | {"SLURM_SUBMIT_DIR": command.working_directory},
+            transfer.walltime_s,
         )
         partition = _read_partition(str(self._pool.urgent_partition))
         environment = create_base_environment(account) | unpack_variables(command.inheritance)
@@ -301,14 +315,26 @@ class SlurmSystem:
             output = run_command(argv, pass_fds=[environment_file.fileno()], **options)
         _logger.info("submitted job %s for request %s", output.strip(), transfer.key)
 
-    def read_requirements(self, job_id: str) -> ScriptRequirements:
-        nodes = parse_records(show_records("nodes"), "NodeName")
-        job, reservations = _read_job(job_id), parse_records(show_records("reservations"), "ReservationName")
-        reserved_nodes = list_reserved_nodes(job, nodes, reservations, time.time())
-        return compute_requirements(job, nodes, reserved_nodes, has_task_count=_has_task_count(job_id))
+    def read_requirements(self, job_id: str, transfer: Transfer) -> ScriptRequirements | str:
+        return self._requirement_reader.fetch_value(
+            transfer.key, partial(self._check_start, job_id, transfer)
+        )
 
-    def permit_script(self, key: str) -> None:
-        self._scripts.permit_start(key)
+    def _check_start(self, job_id: str, transfer: Transfer) -> ScriptRequirements | str:
+        account, job, wrapper = self._find_account(transfer), _read_job(job_id), _read_batch_script(job_id)
+        argv = [*self._create_sbatch_command("transfer", job["Partition"]), f"--comment={transfer.key}"]
+        check = StartCheck(transfer, job, argv, wrapper, account)
+        if transfer.start_after_s > self._pool.poll_interval_s:  # Licenses and files can appear until then.
+            return check.find_nodes()
+        holder_names = [self._names["holder"], self._names["loan"]]
+        get_file_error = self._file_checker.start_check(
+            job_id, transfer, account, parse_interpreter_line(wrapper), check.likely_nodes, holder_names
+        )
+        result = check.find_obstacle(_read_partition(job["Partition"])) or check.find_nodes()
+        return result if isinstance(result, str) else get_file_error() or result
+
+    def permit_script(self, key: str, start_limits: Mapping[str, StartLimit] | None) -> None:
+        self._scripts.permit_start(key, start_limits)
 
     def refuse_script(self, key: str) -> None:
         self._scripts.refuse_start(key)
@@ -360,13 +386,17 @@ class SlurmSystem:
     ) -> int:
         """Return how many jobs it has submitted."""
         settings = read_settings()  # Each time, because a holder's firmness depends on the present settings.
-        grace_s = None if kind == "guaranteed" else get_grace_s(settings, _read_partition(partition))
+        fields = _read_partition(partition)
+        grace_s = None if kind == "guaranteed" else get_grace_s(settings, fields)
         count = min(count, int(settings["MaxArraySize"]))
         program = [sys.executable, "-P", "-m", "nodelease.integrations.slurm.holder"]
         program += [str(self._site_config_path), kind, *([] if grace_s is None else [str(grace_s)])]
         argv = [
             *self._create_sbatch_command("loan" if kind == "loan" else "holder", partition),
-            *("--nodes=1", "--mem=0", f"--array=0-{count - 1}", f"--time={int(time_limit_s // 60)}"),
+            *("--nodes=1", f"--array=0-{count - 1}", f"--time={int(time_limit_s // 60)}"),
+            read_memory_request(settings, fields).option,
+            # One task's lack of memory would otherwise kill the holder, with every other task.
+            *(["--oom-kill-step=0"] if "OOMKillStep" in settings.get("TaskPluginParam", "") else []),
             "--signal=B:USR1@0",  # With 0 seconds, Slurm sends it only at a preemption.
             *("--chdir=/", f"--output={self._log_directory}/%N.log", "--open-mode=truncate"),
             *self._pool.submit_options,

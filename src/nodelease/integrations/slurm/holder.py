@@ -19,8 +19,13 @@ from nodelease.agent.holder_exit import EXIT_TIMEOUT_S, HolderOptions
 from nodelease.agent.main import AgentOptions, run_agent
 from nodelease.config import load_site_config
 from nodelease.integrations.slurm.allocation import JOB_STATE_COMMAND, SlurmAllocation
-from nodelease.integrations.slurm.node_types import apply_pool_settings, count_allocated_gpus, read_node_types
-from nodelease.protocol.clock import read_clock_s
+from nodelease.integrations.slurm.node_types import (
+    apply_pool_settings,
+    count_allocated_gpus,
+    get_allocated_memory,
+    read_node_types,
+)
+from nodelease.protocol.clock import read_clock_s, read_kernel_boot_id
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.node import Holder
 from nodelease.protocol.pool import NodeType
@@ -71,12 +76,13 @@ def run_holder(config_path: Path, kind: str, grace_s: float | None) -> int:
             kind == "loan",
             lifetime_s,
             kind == "guaranteed",
+            read_kernel_boot_id(),
         ),
         leave_at_s,
         None if grace_s is None else min(max(0.0, grace_s - END_MARGIN_S), config.policy.reclaim_grace_s),
     )
     name = os.environ["SLURMD_NODENAME"]
-    node_type = _read_node_type(name, allocation, timeout_s)
+    node_type = get_allocated_memory().limit_node_type(_read_node_type(name, allocation, timeout_s))
     node_type = apply_pool_settings(replace(node_type, gpus=count_allocated_gpus()), pool)
     with tempfile.TemporaryDirectory(prefix="nodelease-", ignore_cleanup_errors=True) as run_directory:
         options = AgentOptions(

@@ -2,7 +2,8 @@
 
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -11,6 +12,45 @@ from nodelease.integrations.slurm.command_line import parse_records, show_record
 from nodelease.protocol.pool import NodeType
 
 FEATURE_VALUE = "yes"  # Of the label of a feature that has no `=`.
+
+
+class MemoryRequest(NamedTuple):
+    """The memory of a holder. 0 stands for all of its node's."""
+
+    size_mb: int = 0
+    is_per_cpu: bool = False
+
+    @property
+    def option(self) -> str:
+        return f"--mem{'-per-cpu' if self.is_per_cpu else ''}={self.size_mb}"
+
+    def limit_node_type(self, node_type: NodeType) -> NodeType:
+        limit_mb = self.size_mb * (node_type.slots if self.is_per_cpu else 1)
+        return replace(node_type, memory_mb=min(node_type.memory_mb, limit_mb or node_type.memory_mb))
+
+
+def read_memory_request(settings: Mapping[str, str], partition: Mapping[str, str]) -> MemoryRequest:
+    """With `--mem=0`, a job on a node that exceeds MaxMemPerNode or MaxMemPerCPU never starts."""
+    for fields in (partition, settings):
+        for key in ("MaxMemPerNode", "MaxMemPerCPU"):
+            if fields.get(key, "").isdecimal() and int(fields[key]):
+                node_types = read_node_types(partition=partition["PartitionName"]).values()
+                return _fit_memory_request(MemoryRequest(int(fields[key]), key == "MaxMemPerCPU"), node_types)
+    return MemoryRequest()
+
+
+def _fit_memory_request(limit: MemoryRequest, node_types: Collection[NodeType]) -> MemoryRequest:
+    """One request must fit on every node."""
+    sizes_mb = [t.memory_mb / (t.slots if limit.is_per_cpu else 1) for t in node_types if t.memory_mb]
+    if max(sizes_mb, default=0) <= limit.size_mb:
+        return MemoryRequest()
+    return limit._replace(size_mb=int(min(limit.size_mb, *sizes_mb)))
+
+
+def get_allocated_memory() -> MemoryRequest:
+    """Return what the calling job has on this node."""
+    size_mb = int(os.environ.get("SLURM_MEM_PER_CPU", 0))
+    return MemoryRequest(size_mb or int(os.environ.get("SLURM_MEM_PER_NODE", 0)), bool(size_mb))
 
 
 def read_node_types(*names: str, partition: str | None = None) -> dict[str, NodeType]:

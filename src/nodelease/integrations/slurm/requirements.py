@@ -15,7 +15,6 @@ Fields = Mapping[str, str]
 TASKS_PER_NODE_KEY = "NtasksPerN:B:S:C"
 # A running holder stays on such a node, but Slurm starts no job there.
 _UNAVAILABLE_STATE_PATTERN = re.compile(r"DOWN|DRAIN|FAIL|INVALID|NOT_RESPONDING|REBOOT")
-_RESERVED_STATE_PATTERN = re.compile(r"RESERVED|MAINT")
 _UNITS = {"": 1, "K": 2**10, "M": 2**20, "G": 2**30, "T": 2**40, "P": 2**50}
 
 
@@ -49,35 +48,74 @@ def compute_requirements(
 
 
 def list_reserved_nodes(
-    job: Fields, nodes: Iterable[Fields], reservations: Iterable[Fields], now: float
+    job: Fields, nodes: Iterable[Fields], reservations: Iterable[Fields], start_time: float
 ) -> set[str]:
-    """Return the nodes that reservations keep from the job. `now` is Unix time."""
+    """Return the nodes that reservations keep from the job. `start_time` is Unix time."""
     if own_names := _get_field(job, "Reservation"):
         own = [r for r in reservations if r["ReservationName"] in own_names.split(",")]
         if not own or any(_has_flag(r, "FLEX") or _has_flag(r, "ANY_NODES") for r in own):
             return set()
-        return {node["NodeName"] for node in nodes} - _list_nodes(own)
-    end_time = now + parse_time_left(job["TimeLimit"])
-    return _list_nodes(
-        reservation
-        for reservation in reservations
-        if parse_count(reservation, "StartTime") < end_time and now < parse_count(reservation, "EndTime")
-        if not _may_admit_jobs(reservation)
+        return {node["NodeName"] for node in nodes} - list_nodes(own)
+    # With MaxStartDelay, Slurm may let a job run into a reservation.
+    return list_nodes(
+        r for r in _list_overlapping(job, reservations, start_time) if not _get_field(r, "MaxStartDelay")
     )
 
 
-def _may_admit_jobs(reservation: Fields) -> bool:
-    """Whether Slurm may let a job that has not named it run into it."""
-    is_open = _has_flag(reservation, "MAGNETIC") and _has_flag(reservation, "FLEX")
-    return is_open or bool(_get_field(reservation, "MaxStartDelay"))
+def list_magnetic_reservations(job: Fields, reservations: Iterable[Fields], start_time: float) -> list[str]:
+    """Return those that attract the job, if its user has access."""
+    end_time = start_time + parse_time_left(job["TimeLimit"])
+    return [
+        r["ReservationName"]
+        for r in _list_overlapping(job, reservations, start_time)
+        if _has_flag(r, "MAGNETIC") and not _get_field(job, "Reservation")
+        if _has_flag(r, "FLEX")
+        or (parse_count(r, "StartTime") <= start_time and end_time <= parse_count(r, "EndTime"))
+    ]
+
+
+def find_missing_license(
+    job: Fields, licenses: Iterable[Fields], reservations: Collection[Fields], start_time: float
+) -> str | None:
+    """Slurm counts those of running jobs, and those of the other reservations within the job's time limit."""
+    own_names = [
+        *_get_field(job, "Reservation").split(","),
+        *list_magnetic_reservations(job, reservations, start_time),
+    ]
+    free_counts = Counter(
+        {r["LicenseName"]: parse_count(r, "Total") - parse_count(r, "Used") for r in licenses}
+    )
+    for reservation in _list_overlapping(job, reservations, start_time):
+        if reservation["ReservationName"] not in own_names:
+            free_counts.subtract(_count_licenses(_get_field(reservation, "Licenses")))
+    alternatives = map(_count_licenses, job["Licenses"].split("|"))
+    if any(
+        all(free_counts.get(name, count) >= count for name, count in counts.items())
+        for counts in alternatives
+    ):
+        return None
+    return f"the script's Licenses={job['Licenses']} are in use or reserved"
+
+
+def _count_licenses(text: str) -> Counter[str]:
+    return Counter({name: int(count or 1) for name, count in re.findall(r"([^,;:=]+)(?:[:=](\d+))?", text)})
+
+
+def _list_overlapping(job: Fields, reservations: Iterable[Fields], start_time: float) -> list[Fields]:
+    end_time = start_time + parse_time_left(job["TimeLimit"])
+    return [
+        r
+        for r in reservations
+        if parse_count(r, "StartTime") < end_time and start_time < parse_count(r, "EndTime")
+    ]
 
 
 def _has_flag(reservation: Fields, flag: str) -> bool:
     return flag in _get_field(reservation, "Flags").split(",")
 
 
-def _list_nodes(reservations: Iterable[Fields]) -> set[str]:
-    node_lists = (_get_field(reservation, "Nodes") for reservation in reservations)
+def list_nodes(records: Iterable[Fields]) -> set[str]:
+    node_lists = (_get_field(record, "Nodes") for record in records)
     return {name for node_list in node_lists if node_list for name in expand_host_list("Nodes", node_list)}
 
 
@@ -98,7 +136,6 @@ def _is_suitable(job: Fields, node: Fields) -> bool:
     return (
         job["Partition"] in node.get("Partitions", "").split(",")
         and not _UNAVAILABLE_STATE_PATTERN.search(node["State"])
-        and bool(_get_field(job, "Reservation") or not _RESERVED_STATE_PATTERN.search(node["State"]))
         and cpu_count <= count_cpus(node)
         and memory_mb <= int(node["RealMemory"])
         and _parse_size_mb(job, "MinTmpDiskNode") <= parse_count(node, "TmpDisk")

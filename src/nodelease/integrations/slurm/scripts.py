@@ -2,15 +2,18 @@
 
 import contextlib
 import itertools
+import json
 import os
 import pwd
 import shlex
+import shutil
 import sys
-from collections.abc import Callable, Collection
+import tempfile
+from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import Future, wait
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar, get_args
+from typing import Any, Generic, TypeVar, get_args
 
 from nodelease.directory_markers import require_mounted_directory
 from nodelease.file_calls import start_file_thread
@@ -19,6 +22,7 @@ from nodelease.integrations.slurm.command_line import COMMAND_TIMEOUT_S, run_bin
 from nodelease.output_files import delete_output_directory
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
+from nodelease.protocol.pool import StartLimit
 
 MAX_SCRIPT_BYTES = 2**26  # Slurm's own limit is 4 MiB by default.
 MIN_READ_TIMEOUT_S = 1.0
@@ -32,6 +36,7 @@ _SCHEDULING_OPTIONS = {
     "--contiguous": None,
     "--dependency": "-d",
     "--begin": "-b",
+    "--reboot": None,
 }
 
 
@@ -91,19 +96,39 @@ class BatchScript:
         return values
 
     def create_wrapper(
-        self, directory: Path, latest_start_time: float, arguments: list[str], variables: dict[str, str]
+        self,
+        directory: Path,
+        latest_start_time: float,
+        arguments: list[str],
+        variables: dict[str, str],
+        walltime_s: float,
     ) -> bytes:
         """Return the text for sbatch. The script's header is a comment in Python too."""
-        parameters = (str(directory), latest_start_time, self.content, arguments, variables)
+        slurm_search_path = os.path.dirname(shutil.which("scontrol") or "/usr/bin/")
+        parameters = (
+            str(directory),
+            latest_start_time,
+            self.content,
+            arguments,
+            variables,
+            walltime_s,
+            slurm_search_path,
+        )
         return b"\n".join(
             [
                 b"#!%s -IS" % os.fsencode(_PYTHON_PATH),
                 b"# coding: latin-1",
+                b"# " + self._header[0].replace(b"\r", b" "),
                 *(line.replace(b"\r", b" ") for line in self._header[1:]),
                 Path(__file__).with_name("script_wrapper.py").read_bytes(),
                 b"sys.exit(run_script%a)\n" % (parameters,),
             ]
         )
+
+
+def parse_interpreter_line(wrapper: bytes) -> bytes:
+    """Return the first line of the script that `wrapper` runs."""
+    return wrapper.split(b"\n", 3)[2].removeprefix(b"# ") + b"\n"
 
 
 def _split_directive(line: bytes, prefixes: Collection[str]) -> list[str]:
@@ -123,21 +148,21 @@ def read_script(path: str, account: pwd.struct_passwd) -> BatchScript:
         raise InvalidInputError(f"Unable to open the script as user {account.pw_name!r}: {error}") from None
 
 
-class ScriptReader:
-    """Reads users' scripts, whose file systems may hang."""
+class BackgroundReader(Generic[_ValueT]):
+    """Runs calls that depend on users' file systems, which may hang."""
 
     def __init__(self) -> None:
-        self._reads: dict[str, tuple[float, Future[BatchScript]]] = {}  # By key, with the start time.
+        self._reads: dict[str, tuple[float, Future[_ValueT]]] = {}  # By key, with the start time.
 
-    def fetch_script(self, key: str, path: str, account: pwd.struct_passwd) -> BatchScript:
+    def fetch_value(self, key: str, read_value: Callable[[], _ValueT]) -> _ValueT:
         """Raise ScriptPendingError until the read has ended. Only the first call waits for it."""
         oldest_time_s = read_clock_s() - 3 * COMMAND_TIMEOUT_S
         self._reads = {name: read for name, read in self._reads.items() if read[0] > oldest_time_s}
         if key not in self._reads:
-            self._reads[key] = read_clock_s(), start_file_thread(partial(read_script, path, account))
+            self._reads[key] = read_clock_s(), start_file_thread(read_value)
             wait([self._reads[key][1]], SCRIPT_WAIT_S)
         if not self._reads[key][1].done():
-            raise ScriptPendingError(f"the script {path} is being read")
+            raise ScriptPendingError(f"the files of request {key} are being read")
         return self._reads.pop(key)[1].result()
 
 
@@ -180,11 +205,15 @@ class ScriptDirectories:
         timeout_s = min(MIN_READ_TIMEOUT_S + 2 * self._read_duration_s, COMMAND_TIMEOUT_S)
         return self._run_call(self._list_states, timeout_s)
 
-    def permit_start(self, key: str) -> None:
+    def permit_start(self, key: str, start_limits: Mapping[str, StartLimit] | None) -> None:
         def create_file() -> None:
-            # A job of release 0.4.0 has no directory. An exclusive creation follows no link.
-            with contextlib.suppress(FileExistsError, FileNotFoundError):
-                (self._path / key / "permitted").touch(exist_ok=False)
+            # A job of release 0.4.0 has no directory. Neither of these calls follows a link.
+            with contextlib.suppress(FileNotFoundError):
+                descriptor, path = tempfile.mkstemp(dir=self._path / key)
+                with open(descriptor, "w") as file:
+                    os.fchmod(descriptor, 0o644)
+                    file.write("" if start_limits is None else json.dumps(start_limits))
+                os.rename(path, self._path / key / "permitted")
 
         self._run_call(create_file)
 

@@ -72,7 +72,8 @@ def _execute_call(system: BatchSystem, bridge: Bridge, call: calls.Call) -> None
             bridge.handle_answer(call.order, system.acquire_nodes(call.order), read_clock_s())
             return
         case calls.ReadRequirements():
-            bridge.handle_requirements(system.read_requirements(call.job_id), read_clock_s())
+            requirements = system.read_requirements(call.job_id, call.transfer)
+            bridge.handle_requirements(requirements, read_clock_s())  # type: ignore[arg-type]
             return
         case calls.RefuseScript():
             system.refuse_script(call.key)
@@ -85,7 +86,7 @@ def _execute_call(system: BatchSystem, bridge: Bridge, call: calls.Call) -> None
         case calls.SubmitTransfer():
             system.submit_transfer(call.transfer, call.start_within_s)
         case calls.ReleaseJob():
-            system.permit_script(call.key)
+            system.permit_script(call.key, call.start_limits)
             system.release_job(call.job_id, call.nodes, call.other_nodes)
             if call.holder_ids:
                 system.cancel_jobs(call.holder_ids, is_waiting_only=False)

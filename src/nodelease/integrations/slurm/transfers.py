@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from nodelease.integrations.slurm.batch_system import Job, ScriptState
 from nodelease.integrations.slurm.calls import (
@@ -14,12 +14,20 @@ from nodelease.integrations.slurm.calls import (
     ReleaseJob,
     SubmitTransfer,
 )
-from nodelease.protocol.pool import PoolState, ScriptRequirements, Transfer, TransferReport, TransferState
+from nodelease.protocol.pool import (
+    PoolState,
+    ScriptRequirements,
+    StartLimit,
+    Transfer,
+    TransferReport,
+    TransferState,
+)
 
 # A job that has not started this long before the deadline is cancelled, so that the refusal is in time.
 REFUSAL_MARGIN_S = 3.0
 HOLDER_EXIT_TIMEOUT_S = 10.0  # After the job's release, holders that remain on its nodes are cancelled.
 MAX_SUBMISSION_COUNT = 2  # Each followed by a listing that lacks the job.
+CHECK_RETRY_INTERVAL_S = 1.0
 JOB_TIME_ERROR_S = 2.0  # Slurm rounds a job's start and end to seconds.
 
 
@@ -32,8 +40,11 @@ class _Progress:
     succeeded_by_s: float = math.inf  # When the script's success was first read.
     cancelled_holder_ids: frozenset[str] = frozenset()
     error: str = ""
-    requirements: ScriptRequirements | None = None
+    requirements: ScriptRequirements | str | None = None  # A string says why the job cannot start.
     requirements_due_s: float = -math.inf
+    start_limits: dict[str, StartLimit] = field(
+        default_factory=dict
+    )  # Also of nodes that have left the pool.
 
 
 class TransferPlanner:
@@ -51,6 +62,7 @@ class TransferPlanner:
         self._received_at_s = 0.0
         self._progress: dict[str, _Progress] = {}  # By key.
         self._called: _Progress | None = None
+        self._is_submitting = False  # In the latest call.
 
     @property
     def is_active(self) -> bool:
@@ -70,6 +82,8 @@ class TransferPlanner:
         self._leaving_holders = {(n.name, n.holder_id) for n in state.nodes if n.state == "leaving"}
         self._received_at_s = now_s
         self._progress = {t.key: self._progress.get(t.key, _Progress()) for t in self._transfers}
+        for transfer in self._transfers:
+            self._progress[transfer.key].start_limits |= transfer.start_limits or {}
 
     def update_scripts(self, script_states: Mapping[str, ScriptState] | None) -> None:
         self._script_states, self.are_scripts_readable = script_states or {}, script_states is not None
@@ -80,22 +94,25 @@ class TransferPlanner:
             if script_states and script_states.get(key) == "succeeded":
                 progress.succeeded_by_s = min(progress.succeeded_by_s, now_s)
 
-    def update_requirements(self, requirements: ScriptRequirements) -> None:
+    def update_requirements(self, requirements: ScriptRequirements | str) -> None:
         progress, self._called = self._called, None
         assert progress is not None
         progress.requirements = requirements
 
     def defer_submission(self, due_s: float) -> None:
-        """The latest call has submitted nothing, and does not count."""
+        """The latest call has done nothing, and does not count."""
         progress, self._called = self._called, None
         assert progress is not None
-        progress.submission_count -= 1
-        progress.submission_due_s = due_s
+        if self._is_submitting:
+            progress.submission_count -= 1
+            progress.submission_due_s = due_s
+        else:
+            progress.requirements_due_s = due_s
 
     def handle_result(self, call: Call, error: str | None, now_s: float) -> None:
         progress, self._called = self._called, None
-        if progress is not None and isinstance(call, ReadRequirements):  # As with PrivateData=nodes.
-            progress.requirements = progress.requirements or ScriptRequirements()
+        if progress is not None and isinstance(call, ReadRequirements):
+            progress.requirements_due_s = now_s + CHECK_RETRY_INTERVAL_S
         elif progress is not None and error is not None:
             progress.error = error
         elif progress is not None and isinstance(call, ReleaseJob):
@@ -134,6 +151,10 @@ class TransferPlanner:
             return TransferReport(key=key, state="refused", reason=reason) if is_refused else None
         if transfer.nodes or progress.requirements is None:
             return None
+        if isinstance(progress.requirements, str):
+            return TransferReport(
+                key=key, state="refused", job_id=transfer.job_id, reason=progress.requirements
+            )
         return TransferReport(key=key, state="held", job_id=job.id, requirements=progress.requirements)
 
     def _is_decided(self, transfer: Transfer) -> bool:
@@ -151,6 +172,8 @@ class TransferPlanner:
             return "refused", f"{name} did not start by the deadline: {cause}"
         if job_state in ("running", "ending"):
             return "running", None
+        if script_state == "timed_out":
+            return "failed", f"{name}: its script has exceeded the walltime of {transfer.walltime_s:g} s"
         if job is not None and job_state == "failed":
             if script_state != "succeeded":
                 return "failed", f"{name}: {job.detail}"
@@ -169,6 +192,7 @@ class TransferPlanner:
         for transfer in sorted(self._transfers, key=lambda t: bool(self._progress[t.key].error)):
             if call := self._plan_transfer(transfer, jobs, now_s, may_refresh):
                 progress = self._called = self._progress[transfer.key]
+                self._is_submitting = isinstance(call, SubmitTransfer)
                 if isinstance(call, ReleaseJob) and progress.release_planned_at_s == -math.inf:
                     progress.release_planned_at_s = now_s
                 return call
@@ -210,19 +234,27 @@ class TransferPlanner:
             if now_s < progress.requirements_due_s or (progress.requirements is not None and not may_refresh):
                 return None
             progress.requirements_due_s = now_s + self._poll_interval_s  # The states of nodes change.
-            return ReadRequirements(job.id)
+            return ReadRequirements(job.id, transfer)
         if is_late:
             progress.error = progress.error or job.detail
             return CancelJobs([job.id], is_waiting_only=True)
         nodes = set(transfer.nodes)
         holders = [holder for holder in jobs.values() if holder.node in nodes and holder.state == "running"]
-        if job.state == "held" and transfer.has_unsaved_results:
-            return None
         if job.state == "held":
+            limits = None if transfer.start_limits is None else progress.start_limits
+            # A new leader learns a node's clock from its first report.
+            lacks_limit = limits is not None and any(
+                name in nodes and name not in limits for name, _ in self._leaving_holders
+            )
+            if transfer.has_unsaved_results or lacks_limit:
+                return None
+            limits = limits and {
+                name: limit._replace(time_s=limit.time_s - REFUSAL_MARGIN_S) for name, limit in limits.items()
+            }
             # A holder that has started on one of the nodes since the commit may run tasks.
             clean_ids = [holder.id for holder in holders if (holder.node, holder.id) in self._leaving_holders]
             other_nodes = [name for name in self._holder_ids if name not in nodes]
-            return ReleaseJob(job.id, transfer.nodes, other_nodes, clean_ids, transfer.key)
+            return ReleaseJob(job.id, transfer.nodes, other_nodes, clean_ids, transfer.key, limits)
         progress.released_at_s = min(progress.released_at_s, now_s)
         if not holders or now_s < progress.released_at_s + HOLDER_EXIT_TIMEOUT_S:
             return None

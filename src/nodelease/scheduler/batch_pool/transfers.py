@@ -2,18 +2,20 @@
 
     submitted -> the bridge reports a held job -> handoff -> commit -> the bridge reports the job's start
 
-No task is killed before the batch system has accepted the job. The bridge releases only the job that is
-recorded here, and only after the commit, so a script runs at most once. From the commit on, only the bridge
-knows whether the job starts, so the scheduler no longer refuses the request by itself.
+No task is killed before the batch system has confirmed that it can start the job. The bridge releases only
+the job that is recorded here, and only after the commit, so a script runs at most once. From the commit on,
+only the bridge knows whether the job starts, so the scheduler no longer refuses the request by itself.
 """
 
-from nodelease.protocol.pool import ScriptRequirements, Transfer, TransferReport
+from nodelease.protocol.clock import PeerClock
+from nodelease.protocol.pool import ScriptRequirements, StartLimit, Transfer, TransferReport
 from nodelease.scheduler.batch_pool.decommissions import decommission_nodes
-from nodelease.scheduler.entities import Run
+from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.run_ends import end_run
 from nodelease.scheduler.owners.supervision import record_step
 from nodelease.scheduler.ownership import states
+from nodelease.scheduler.planning.demands import create_constraints
 from nodelease.scheduler.records import TransferRecord
 
 
@@ -35,10 +37,49 @@ def list_transfers(ledger: Ledger) -> list[Transfer]:
             is_started=run.record.state == "running",
             is_cancelled=transfer.is_cancelled,
             has_unsaved_results=_has_unsaved_results(ledger, run, transfer),
+            min_node_count=urgent.spec.min_nodes or 0,
+            start_after_s=max(
+                0.0, run.deadline_time_s - urgent.spec.deadline_s + urgent.spec.start_after_s - ledger.now_s
+            ),
+            candidate_nodes=[] if transfer.nodes else _list_candidates(ledger, run, transfer),
+            start_limits=_convert_start_limits(ledger, run, transfer),
         )
         for run in ledger.open_runs.values()
-        if (transfer := run.transfer)
+        if (transfer := run.transfer) and (urgent := run.record.urgent)
     ]
+
+
+def _list_candidates(ledger: Ledger, run: Run, transfer: TransferRecord) -> list[str]:
+    """The chosen nodes are first. Idle ones follow, and those that the bridge has excluded are last."""
+    ledger.refresh_indexes()
+    constraints = create_constraints(run.record.spec)._replace(needs_holder=True)
+    kinds, excluded_names = ledger.availability.kinds, set(transfer.excluded_nodes)
+
+    def is_obtainable(node: Node) -> bool:
+        if (node.demand_id or "").startswith("urgent:"):
+            return node.demand_id == run.owner
+        pilot = ledger.get_reclaimable_pilot(node)
+        return len(pilot.nodes) > pilot.record.spec.min_nodes if pilot else node.owner is None
+
+    nodes = [
+        node
+        for node in ledger.nodes.values()
+        if node.is_usable and is_obtainable(node) and constraints.matches_kind(kinds[node])
+    ]
+    nodes.sort(key=lambda n: (n.demand_id != run.owner, n.name in excluded_names, n.owner is not None))
+    return [node.name for node in nodes]
+
+
+def _convert_start_limits(ledger: Ledger, run: Run, transfer: TransferRecord) -> dict[str, StartLimit]:
+    """A holder's report has a reading of its clock, which is no later than the report's arrival."""
+    limits = {}
+    for name in transfer.nodes if run.record.state == "starting" else ():
+        if (node := ledger.nodes.get(name)) and node.report and (holder := node.description.holder):
+            (clock := PeerClock()).record_reading(node.report.clock_s, node.last_report_time_s)
+            limits[name] = StartLimit(
+                holder.kernel_boot_id, clock.convert_time(ledger.get_start_by_time(run))
+            )
+    return limits
 
 
 def _has_unsaved_results(ledger: Ledger, run: Run, transfer: TransferRecord) -> bool:
