@@ -147,6 +147,10 @@ CASES = [
         "release", 4, f"slurm_transfer.py {SLURM} --slots 2 --pilots 2 --count 1 --pause 0",
         GATE, f"through the bridge: {DISTRIBUTION}",
     ),
+    create_case(
+        "release", 4, "slurm_faults.py --shared-directory all --local-directory own --fault-count 5 local",
+        GATE, "kill n3 at # s", "reserved command: *granted, succeeded", "script: *granted, succeeded",
+    ),
 ]  # fmt: skip
 
 
