@@ -53,8 +53,9 @@ Replacing a process is always safe, since the store fences it. The lease is long
 
 After 1.25 s without a renewal, the leader sends each host its list twice, 0.2 s apart. If another host answers both times, and
 neither the pilot's host nor any of its pilots does, the process is replaced. Clients test a pilot's connection with keepalives.
-With all packets of the host dropped, a submission and a long poll returned after 2.2 s in two runs on four cores, of which 0.5 s
-are the new process's imports. Beside four simulator processes on those cores they took 3.0 s, and once 8.2 s on two of them.
+With all packets of the host dropped, a submission and a long poll returned after 2.2 s in three runs on four cores, of which 0.5 s
+are the new process's imports. Beside four simulator processes on those cores they took 3.0 s. On the test runner's
+share of a host with a load average above 100 they took 8 to 16 s, of which the new process's start took up to 11 s.
 A host that still answers the leader, but is cut off from the nodes or the store, is left as before, after 17 and 24 s.
 
 ## A hung shared file system
