@@ -195,3 +195,15 @@ def test_no_step_grants_more_than_the_starting_node_count(monkeypatch):
     cluster.advance_time(3)
     assert owned_counts[-1] == 60
     assert max(after - before for before, after in itertools.pairwise(owned_counts)) <= 10
+
+
+def test_plan_is_linear_in_the_requests_inside_a_reservation():
+    def count_request_calls(request_count):
+        cluster = Cluster(request_count)
+        create_reservation(cluster, request_count, user="user")
+        for index in range(request_count):
+            spec = UrgentSpec(id=f"u{index}", nodes=1, deadline_s=60, walltime_s=60 + index, command=COMMAND)
+            cluster.scheduler.request_urgent(spec, Principal("user", "admin"), cluster.now_s)
+        return count_calls(compute_plan, cluster.scheduler.ledger, Scope.URGENT)
+
+    assert count_request_calls(100) < 11 * count_request_calls(10)

@@ -8,8 +8,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.planning.bookings import Booking
-from nodelease.scheduler.planning.charges import Charges, Use, compute_credits
+from nodelease.scheduler.planning.bookings import Booking, StepFunction
+from nodelease.scheduler.planning.charges import Charges, compute_credits
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 from nodelease.scheduler.planning.timeline import Timeline
 
@@ -26,10 +26,12 @@ class ChargedTimeline(Timeline):
     ) -> None:
         super().__init__(ledger, partition, is_urgent=is_urgent, end_times_s=end_times_s)
         self.charges = charges or Charges(ledger, [], ())
-        # The next three are by user. Only users with a reservation have entries.
-        self._user_bookings: dict[str, dict[Booking, None]] = defaultdict(dict)
-        self._lifts: dict[str, list[Use]] = {}
+        # The rest is by user. Only users with a reservation have entries.
+        self._request_bookings: dict[str, dict[Booking, None]] = defaultdict(dict)
+        self._reservation_bookings: dict[str, dict[Booking, None]] = defaultdict(dict)
+        self._lifts: dict[str, tuple[str, float]] = {}  # The request, and its latest end.
         self._credits: dict[str, dict[Pool, dict[float, int]]] = defaultdict(dict)
+        self._stale_pools: dict[str, dict[Pool, None]] = {}  # Their credits are updated at the next read.
 
     @functools.cached_property
     def _running_requests(self) -> dict[str, list[tuple[str, float, PoolCounts]]]:
@@ -47,9 +49,8 @@ class ChargedTimeline(Timeline):
         """Yield the owner, the start, the end and the nodes of each running or booked request of `user`."""
         for owner, end_time_s, counts in self._running_requests[user]:
             yield owner, self._ledger.now_s, end_time_s, counts
-        for booking in self._user_bookings[user]:
-            if booking.demand.kind == "urgent":
-                yield booking.demand.id, booking.start_time_s, booking.end_time_s, booking.counts
+        for booking in self._request_bookings[user]:
+            yield booking.demand.id, booking.start_time_s, booking.end_time_s, booking.counts
 
     def count_used_nodes(self, user: str, start_time_s: float, end_time_s: float) -> Counter[Pool]:
         """Count the nodes of the requests of `user` that overlap the interval."""
@@ -63,37 +64,55 @@ class ChargedTimeline(Timeline):
         super()._change_counts(booking, sign)
         demand = booking.demand
         if demand.user in self.charges.reservations and demand.kind in ("urgent", "reservation"):
+            bookings = self._request_bookings if demand.kind == "urgent" else self._reservation_bookings
             if sign > 0:
-                self._user_bookings[demand.user][booking] = None
+                bookings[demand.user][booking] = None
             else:
-                del self._user_bookings[demand.user][booking]
-            self._update_credits(demand.user, booking.counts)
+                del bookings[demand.user][booking]
+            self._stale_pools.setdefault(demand.user, {}).update(dict.fromkeys(booking.counts))
+
+    def _get_booked_counts(self, pool: Pool) -> StepFunction | None:
+        while self._stale_pools:
+            self._update_credits(*self._stale_pools.popitem())
+        return super()._get_booked_counts(pool)
 
     def set_excess_count(self, user: str, owner: str, count: int) -> None:
         self.charges.excess_counts[owner] = count
-        self._update_all_credits(user)
+        self._invalidate_credits(user)
 
     def waive_covers(self) -> None:
         """Count each running request against any reservation of its user."""
         for user, requests in self._running_requests.items():
             self.charges.excess_counts.update({owner: len(self._ledger.nodes) for owner, _, _ in requests})
-            self._update_all_credits(user)
+            self._invalidate_credits(user)
 
-    def _update_all_credits(self, user: str) -> None:
-        bookings = (b for b in self._user_bookings[user] if b.demand.kind == "reservation")
-        self._update_credits(user, {pool for booking in bookings for pool in booking.counts})
+    def _invalidate_credits(self, user: str) -> None:
+        pools = self._stale_pools.setdefault(user, {})
+        for booking in self._reservation_bookings[user]:
+            pools.update(dict.fromkeys(booking.counts))
 
     def _update_credits(self, user: str, pools: Iterable[Pool]) -> None:
-        requests, credits = list(self._iterate_requests(user)), self._credits[user]
+        ledger, charges, credits = self._ledger, self.charges, self._credits[user]
+        requests, lifted_uses = self._iterate_requests(user), []
+        if user in self._lifts:  # That frees all that a request with the same cover can share.
+            owner, end_time_s = self._lifts[user]
+            lifted_uses = charges.list_uses(user, owner, ledger.now_s, end_time_s, len(ledger.nodes))
+            cover = charges.get_cover(user, owner)
+            requests = (
+                request
+                for request in (requests if cover else ())
+                if charges.get_cover(user, request[0]) is not cover or request[0] in charges.excess_counts
+            )
+        other_requests = list(requests)
         for pool in pools:
-            uses = list(self._lifts.get(user, ()))
-            for owner, start_s, end_s, counts in requests:
+            uses = list(lifted_uses)
+            for owner, start_s, end_s, counts in other_requests:
                 if count := counts.get(pool):
-                    uses += self.charges.list_uses(user, owner, start_s, end_s, count)
+                    uses += charges.list_uses(user, owner, start_s, end_s, count)
             reserved = [
                 (b.start_time_s, b.end_time_s, b.counts[pool], b.demand)
-                for b in (self._user_bookings[user] if uses else ())
-                if b.demand.kind == "reservation" and pool in b.counts
+                for b in (self._reservation_bookings[user] if uses else ())
+                if pool in b.counts
             ]
             old, new = credits.get(pool, {}), compute_credits(uses, reserved) if reserved else {}
             credits[pool], difference = new, 0
@@ -110,9 +129,8 @@ class ChargedTimeline(Timeline):
         if user not in self.charges.reservations or user in self._lifts:
             yield
             return
-        ledger = self._ledger
-        self._lifts[user] = self.charges.list_uses(user, owner, ledger.now_s, end_time_s, len(ledger.nodes))
-        self._update_all_credits(user)
+        self._lifts[user] = owner, end_time_s
+        self._invalidate_credits(user)
         yield
         del self._lifts[user]
-        self._update_all_credits(user)
+        self._invalidate_credits(user)

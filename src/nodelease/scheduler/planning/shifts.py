@@ -209,7 +209,8 @@ class ShiftableTimeline(ChargedTimeline):
         """Move other bookings off the nodes that `demand` could have without a victim."""
         if len(pools) > 1 and self.bookings and demand.same_label is None:
             counts = {p: self.count_vacant_nodes(p, start_time_s) for p in pools}
-            free_counts = self.count_by_pool(pools, start_time_s, end_time_s, demand.node_count)
+            with self.lift_reservations(demand.user, demand.id, end_time_s):
+                free_counts = self.count_by_pool(pools, start_time_s, end_time_s, demand.node_count)
             needed_counts = Counter(distribute_nodes(counts, demand.node_count, free_counts))
             self.keep_free_nodes(needed_counts | Counter(present_counts), start_time_s, end_time_s, demand)
 
@@ -218,9 +219,11 @@ class ShiftableTimeline(ChargedTimeline):
     ) -> bool:
         """Make room until `demand` can have `counts` in the interval. Return whether anything has moved."""
         shift_count, interval = self.shift_count, (start_time_s, end_time_s)
-        if len(self.totals) > 1 and any(
-            self.count_free_nodes(p, *interval, n) < n for p, n in counts.items()
-        ):
+        if len(self.totals) == 1:
+            return False
+        with self.lift_reservations(demand.user if demand.kind == "urgent" else "", demand.id, end_time_s):
+            has_room = all(self.count_free_nodes(pool, *interval, n) >= n for pool, n in counts.items())
+        if not has_room:
             self.remove_booking(self._fit_booking(Booking(demand, *interval, dict(counts))))
         return self.shift_count > shift_count
 

@@ -101,6 +101,8 @@ class Timeline:
             last_end_s = (
                 math.inf if self._end_times_s else max(time_s, self._ledger.now_s + ENDING_TOLERANCE_S)
             )
+            pilots = self._ledger.pilots.values() if status == "reclaimable" else ()
+            ending_owners = {pilot.owner for pilot in pilots if pilot.end_time_s <= last_end_s}
             is_unconditional = self.is_urgent and status in ("clean", "emptying")
             subsets = [
                 (kind, group.end_time_s, members)
@@ -108,6 +110,7 @@ class Timeline:
                 if is_unconditional
                 or (
                     (status != "firm" or group.end_time_s <= last_end_s)
+                    and (status != "reclaimable" or group.owner in ending_owners)
                     and self.get_available_time(group) <= time_s
                 )
                 for kind, members in nodes.by_kind.items()
@@ -150,12 +153,15 @@ class Timeline:
         """Return how many nodes of `pool`, booked or not, need no reclaim for a start at `time_s`."""
         return self.unowned_counts[pool] + self.count_released_nodes(pool, time_s)
 
+    def _get_booked_counts(self, pool: Pool) -> StepFunction | None:
+        return self._booked_counts.get(pool)
+
     def count_free_nodes(
         self, pool: Pool, start_time_s: float, end_time_s: float, limit: float = math.inf
     ) -> int:
         """Return how many nodes of `pool` are free during the whole interval, or `limit` if that is less."""
         available_count = self._available_counts[pool]
-        booked = self._booked_counts.get(pool)
+        booked = self._get_booked_counts(pool)
         steps: Iterable[tuple[float, int]] = [(start_time_s, 0)]
         max_booked_count = 0
         if booked is not None:
@@ -172,7 +178,10 @@ class Timeline:
 
     def find_excess(self, pool: Pool, start_time_s: float, end_time_s: float) -> tuple[int, float]:
         """Return by how many nodes `pool` is overbooked at worst in the interval, and when."""
-        available_count, booked = self._available_counts[pool], self._booked_counts[pool]
+        available_count, booked = (
+            self._available_counts[pool],
+            self._get_booked_counts(pool) or StepFunction(),
+        )
         first, last = booked.get_index_range(start_time_s, end_time_s)
         if max(booked.values[first:last]) <= available_count:
             return 0, start_time_s

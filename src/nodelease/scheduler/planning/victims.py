@@ -98,7 +98,8 @@ class VictimSearch:
 
     def _select_at(self, time_s: float) -> Victims:
         costs = self._compute_costs(slice(None), time_s)
-        return self._pick_cheapest(None, np.where(self._is_candidate, costs, math.inf), time_s)
+        np.putmask(costs, ~self._is_candidate, math.inf)
+        return self._pick_cheapest(None, costs, time_s)
 
     def _get_kill_times(self, time_s: float) -> Floats:
         """Return them by the id of the owner."""
