@@ -64,9 +64,10 @@ def change_node(node, epoch, generator):
     def draw_value(*values):
         return generator.choices(values, [20] + [1] * (len(values) - 1))[0]
 
-    grant = (epoch, draw_value(0, 1), "job:a", f"boot{generator.randrange(9)}", draw_value(5.0, 6.0))
+    grant = (epoch, draw_value(0, 1), "job:a", draw_value(5.0, 6.0))
     fence = Fenced(epoch, 0, 1.0, draw_value(2.0, 3.0), draw_value(15, 2))
     owned = draw_value(Owned(*grant, None), Owned(*grant, Loan("a", 1)), Reclaiming(*grant, None, "b", 4.0))
+    node.granted_boot_id = f"boot{generator.randrange(9)}"
     node.state = fence if epoch % 2 else owned
     node.demand_id = "b" if isinstance(node.state, Reclaiming) else draw_value(None, "c")
     node.drain, node.preferred_pilot = draw_value(None, Drain("d", 7.0)), draw_value(None, "e", "f")

@@ -18,7 +18,7 @@ from nodelease.scheduler.ownership.transitions import (
 from nodelease.scheduler.records import CounterRecord, NodeRecord, decode_records, encode_record
 from tests.scheduler.harness import Cluster
 
-NEW_GRANT = GrantNode(Owned(99, 0, "pilot:a", "boot1", 1e9, None))
+NEW_GRANT = GrantNode(Owned(99, 0, "pilot:a", 1e9, None))
 # The pilot has n00, a job has n01, n02 is fenced, and n03 is clean.
 INVALID_EVENTS = {
     "grant_of_an_owned_node": ("n00", NEW_GRANT),
@@ -45,7 +45,7 @@ def test_invalid_transition_changes_nothing_and_shows_the_history(cluster, name,
     ledger = cluster.scheduler.ledger
     state = ledger.nodes[name].state
     with pytest.raises(InvalidTransitionError, match=f"{name}.* history=.*FenceNode"):
-        apply_event(ledger, ledger.nodes[name], event)
+        apply_event(ledger, [ledger.nodes[name]], event)
     assert ledger.nodes[name].state == state
 
 

@@ -49,15 +49,15 @@ async def return_at_once(process):
 def grant_before_clean(monkeypatch):
     """The scheduler takes a draining node for a clean one, and the agent applies its Grant."""
 
-    def apply_proof(original, ledger, node, report):
-        original(ledger, node, replace(report, state="clean"))
+    def apply_proof(original, ledger, reporting_nodes, report):
+        return original(ledger, reporting_nodes, replace(report, state="clean"))
 
     def apply_grant(original, fence, grant, now_s):
         if grant.epoch > fence.epoch:
             fence._ownership = None
         original(fence, grant, now_s)
 
-    wrap_function(monkeypatch, nodes, "_apply_proof", apply_proof)
+    wrap_function(monkeypatch, nodes, "_apply_proofs", apply_proof)
     wrap_function(monkeypatch, Fence, "_apply_grant", apply_grant)
 
 

@@ -44,7 +44,6 @@ from nodelease.scheduler.owners import (
     run_history,
     runs,
     submissions,
-    supervision,
 )
 from nodelease.scheduler.ownership.invariants import check_invariants
 from nodelease.scheduler.ownership.notices import recover_notices
@@ -176,14 +175,14 @@ class Scheduler:
     ) -> None:
         """The arguments are those of a `SetReport` of this term."""
         ledger = self._set_time(now_s)
+        senders = list(map(ledger.nodes.__getitem__, names))
         if isinstance(message, NodeReport):
-            nodes.apply_reports(ledger, names, message, expired_epoch)
+            nodes.apply_report(ledger, senders, message, expired_epoch)
         elif isinstance(message, ProgramAnswer):
-            for name in names:
-                program_checks.apply_answer(ledger, ledger.nodes[name], message)
+            program_checks.apply_answer(ledger, senders, message)
         else:
-            for name in names:
-                isolation.handle_unacknowledged_probe(ledger, ledger.nodes[name], message.nonce)
+            for node in senders:
+                isolation.handle_unacknowledged_probe(ledger, node, message.nonce)
 
     def handle_heartbeats(self, names: Iterable[str], now_s: float) -> None:
         nodes.apply_heartbeats(self._set_time(now_s), names)
@@ -342,7 +341,7 @@ class Scheduler:
         if run.owner in ledger.open_runs and run.transfer and run.transfer.nodes:
             run.transfer.is_cancelled = True  # It ends when the bridge has ended its job.
             ledger.mark_run(run)
-        elif run.owner in ledger.open_runs and not supervision.apply_pending_exits(ledger, run):
+        elif run.owner in ledger.open_runs:
             run_ends.end_run(ledger, run, "cancelled", "released" if run.record.urgent else "cancelled")
 
     def submit_pilot(

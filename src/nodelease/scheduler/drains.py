@@ -56,7 +56,7 @@ def _limit_notice(ledger: Ledger, node: Node, kill_time_s: float) -> None:
     """End a notice period that has begun, such as that of a stopped pilot, by `kill_time_s`."""
     state = node.state
     if isinstance(state, Fenced) and state.signal_time_s < state.kill_time_s > kill_time_s:
-        apply_event(ledger, node, AmendRevocation(kill_time_s))
+        apply_event(ledger, [node], AmendRevocation(kill_time_s))
 
 
 def resume_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:

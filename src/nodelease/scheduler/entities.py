@@ -1,6 +1,8 @@
 """The leader's working state: each stored record, with what it knows only from live connections."""
 
+import itertools
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from nodelease.protocol.allocation import NodeCost, OfferKind
@@ -12,7 +14,6 @@ from nodelease.scheduler.ownership.states import (
     DISCONNECTED,
     Clean,
     Drain,
-    Granted,
     Loan,
     OwnershipState,
     Quarantine,
@@ -24,7 +25,8 @@ from nodelease.scheduler.records import PilotRecord, RunRecord, TransferRecord
 class Node:
     name: str
     description: NodeDescription
-    state: OwnershipState  # Only `ownership/transitions.py` writes it.
+    state: OwnershipState  # Only `ownership/transitions.py` writes it, and the next.
+    granted_boot_id: str = ""  # The start of the agent to which its latest grant is bound.
     has_open_notice: bool = False  # No event has the end of its former owner's notice period yet.
     # Only `Ledger` writes the next four.
     quarantine: Quarantine | None = DISCONNECTED
@@ -52,23 +54,19 @@ class Node:
 
     @property
     def owner(self) -> str | None:
-        return self.state.owner if isinstance(self.state, Granted) else None
+        return self.state.owner
 
     @property
     def end_time_s(self) -> float:
-        return self.state.end_time_s if isinstance(self.state, Granted) else -math.inf
-
-    @property
-    def granted_boot_id(self) -> str:
-        return self.state.boot_id if isinstance(self.state, Granted) else ""
+        return self.state.end_time_s
 
     @property
     def loan(self) -> Loan | None:
-        return self.state.loan if isinstance(self.state, Granted) else None
+        return self.state.loan
 
     @property
     def is_clean(self) -> bool:
-        return isinstance(self.state, Clean)
+        return type(self.state) is Clean
 
     @property
     def is_usable(self) -> bool:
@@ -78,6 +76,11 @@ class Node:
     def needs_terms(self) -> bool:
         """Whether the agent has not been sent the present grant or revocation."""
         return self.sent_version != (self.state.epoch, self.state.version)
+
+
+def split_nodes(nodes: list[Node], get_key: Callable[[Node], object]) -> list[list[Node]]:
+    """Return the sequences of consecutive nodes with equal keys."""
+    return [nodes] if len(nodes) == 1 else [list(group) for _, group in itertools.groupby(nodes, get_key)]
 
 
 @dataclass

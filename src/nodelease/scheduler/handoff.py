@@ -7,17 +7,19 @@ deadline is at risk.
 
 import math
 import statistics
+from collections.abc import Collection
+from operator import attrgetter
 
 from nodelease.protocol.allocation import Propose
 from nodelease.protocol.host_lists import get_sort_key
 from nodelease.scheduler import isolation
-from nodelease.scheduler.entities import Node, Pilot, Run
+from nodelease.scheduler.entities import Node, Pilot, Run, split_nodes
 from nodelease.scheduler.handoff_state import Handoff
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.pilots import start_pilot
 from nodelease.scheduler.owners.refusals import refuse_request, refuse_requests
 from nodelease.scheduler.owners.runs import commit_transfer, start_run
-from nodelease.scheduler.ownership.states import Fenced, Owned, Reclaiming
+from nodelease.scheduler.ownership.states import Clean, Fenced, Owned, Reclaiming
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.results import Plan, Scope
 from nodelease.scheduler.reconcile import HANDOFF_KINDS, close_handoff, reclaim_victims, swap_victim
@@ -35,6 +37,8 @@ PROBE_INTERVAL_FRACTION = 0.25  # Of a handoff's age or of its remaining time, w
 SHORT_ANSWER_FRACTION, LONG_ANSWER_FRACTION = 1 / 75, 1 / 3
 FEW_NODES_COUNT = 8
 ANSWER_BACKOFF_FRACTION = 0.25  # The timeout is at least this part of the search so far.
+
+_get_demand_id = attrgetter("demand_id")
 
 
 def recover_handoffs(ledger: Ledger) -> None:
@@ -54,42 +58,77 @@ def recover_handoffs(ledger: Ledger) -> None:
             handoff.await_report(node, ledger.step, ledger.now_s)
 
 
-def apply_answer(ledger: Ledger, node: Node, *, has_progress: bool) -> None:
-    """Apply the latest report, or the successful `ProgramAnswer`, of a node that has a `demand_id`.
+def apply_answers(ledger: Ledger, nodes: list[Node], progressing_nodes: Collection[Node] = ()) -> None:
+    """Apply the latest reports, or the successful `ProgramAnswer`s, of those of `nodes` that a handoff has.
 
-    `has_progress` says that the report changes the node's proof or its estimate. The answer to a plan's own
+    The reports of `progressing_nodes` change their proofs or their estimates. The answer to a plan's own
     probe causes no further plan otherwise, or two plans could replace each other without pause.
     """
-    handoff, name = ledger.handoffs[node.demand_id or ""], node.name
-    if not node.is_usable or name in handoff.ready:
-        return
-    if node.answered_time_s < node.question_time_s:  # A heartbeat does not show that a Grant would arrive.
-        return
-    ledger.outbox.has_handoff_report = True
-    if is_first := node in handoff.unconfirmed_nodes and handoff.is_able(node):
-        if node in handoff.new_nodes and handoff.program_check is None:
-            ledger.round_trips_s.append(ledger.now_s - node.question_time_s)
-        handoff.unconfirmed_nodes.remove(node)
-        handoff.new_nodes.discard(node)
-        handoff.overdue_times_s.pop(node, None)
-    is_current = node.report is not None and node.report.epoch >= node.state.epoch
-    is_answer = is_current and node not in handoff.new_nodes and handoff.awaited.pop(name, None) is not None
-    if node.is_clean and node not in handoff.unconfirmed_nodes and handoff.is_able(node):
-        handoff.ready[name] = node
-    if is_first or is_answer or name in handoff.ready:
+    for group in split_nodes(nodes, _get_demand_id):
+        if (demand_id := group[0].demand_id) is None:
+            continue
+        handoff = ledger.handoffs[demand_id]
+        answering_nodes = [  # A heartbeat does not show that a Grant would arrive.
+            node
+            for node in group
+            if node.answered_time_s >= node.question_time_s
+            and node.name not in handoff.ready
+            and node.is_usable
+        ]
+        if answering_nodes:
+            has_first_answer = _record_answers(ledger, handoff, answering_nodes)
+            changed_nodes = [node for node in answering_nodes if node in progressing_nodes]
+            _advance_handoff(
+                ledger, handoff, answering_nodes, changed_nodes, has_first_answer=has_first_answer
+            )
+
+
+def _record_answers(ledger: Ledger, handoff: Handoff, nodes: list[Node]) -> bool:
+    """Return whether one of them confirms its node."""
+    able_nodes = [node for node in nodes if handoff.is_able(node)] if handoff.program_check else nodes
+    if confirmed_nodes := [node for node in able_nodes if node in handoff.unconfirmed_nodes]:
+        if confirmed_nodes[-1] in handoff.new_nodes and handoff.program_check is None:
+            ledger.round_trips_s.append(ledger.now_s - confirmed_nodes[-1].question_time_s)
+        handoff.unconfirmed_nodes.difference_update(confirmed_nodes)
+        handoff.new_nodes.difference_update(confirmed_nodes)
+        for node in confirmed_nodes if handoff.overdue_times_s else ():
+            handoff.overdue_times_s.pop(node, None)
+    awaited_count, ready_count = len(handoff.awaited), len(handoff.ready)
+    for node in nodes:
+        if (
+            node.report is not None
+            and node.report.epoch >= node.state.epoch
+            and node not in handoff.new_nodes
+        ):
+            handoff.awaited.pop(node.name, None)
+    handoff.ready |= {node.name: node for node in able_nodes if type(node.state) is Clean}
+    if confirmed_nodes or len(handoff.awaited) < awaited_count or len(handoff.ready) > ready_count:
         handoff.progress_time_s = ledger.now_s
+    ledger.outbox.has_handoff_report = True
+    return bool(confirmed_nodes)
+
+
+def _advance_handoff(
+    ledger: Ledger,
+    handoff: Handoff,
+    nodes: list[Node],
+    progressing_nodes: list[Node],
+    *,
+    has_first_answer: bool,
+) -> None:
     demand = handoff.assignment.demand if handoff.assignment else None
-    may_reclaim = is_first and bool(handoff.deferred_victims) and not handoff.new_nodes
     if demand is None or demand.kind not in HANDOFF_KINDS:
-        if node.is_clean:
+        if any(node.is_clean for node in nodes):
             ledger.request_plan()
-    elif (handoff.is_complete or may_reclaim) and demand.kind == "urgent":
+        return
+    is_due = handoff.is_complete or (
+        has_first_answer and bool(handoff.deferred_victims) and not handoff.new_nodes
+    )
+    if is_due and demand.kind == "urgent":
         ledger.outbox.has_complete_handoff = True
-    elif (
-        handoff.is_complete
-        or may_reclaim
-        or (has_progress and demand.same_label and node.is_clean)
-        or (has_progress and node.expected_empty_time_s > demand.cutoff_time_s)
+    elif is_due or any(
+        (demand.same_label and node.is_clean) or node.expected_empty_time_s > demand.cutoff_time_s
+        for node in progressing_nodes
     ):
         ledger.request_plan(due_scope=Scope.URGENT if demand.kind == "urgent" else None)
 

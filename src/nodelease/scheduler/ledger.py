@@ -8,7 +8,7 @@ import itertools
 import math
 import operator
 from collections import Counter, OrderedDict, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import cast
 
 from nodelease.config import SiteConfig
@@ -18,13 +18,13 @@ from nodelease.protocol.node import NodeSize, Probe, SchedulerToAgent
 from nodelease.protocol.resources import Work
 from nodelease.scheduler.agents.messages import SetTerms
 from nodelease.scheduler.batch_pool.bridge import Bridge
-from nodelease.scheduler.entities import Node, OpenOffer, Pilot, ProgramCheck, Run, ServiceHost
+from nodelease.scheduler.entities import Node, OpenOffer, Pilot, ProgramCheck, Run, ServiceHost, split_nodes
 from nodelease.scheduler.handoff_state import Handoff, IsolationCheck
 from nodelease.scheduler.losses import LossMeter
 from nodelease.scheduler.node_index import NodeIndex
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.outbox import Outbox, PeerRole
-from nodelease.scheduler.ownership.states import DISCONNECTED, Drain, Fenced, Granted, Quarantine
+from nodelease.scheduler.ownership.states import DISCONNECTED, Drain, Fenced, Quarantine
 from nodelease.scheduler.planning.demands import (
     Demand,
     DemandKind,
@@ -83,7 +83,7 @@ class Ledger:
         self.step = 1
         self.outbox = Outbox()
         self.timers = TimerQueue()
-        self.transition_log: deque[tuple[float, str, object]] = deque(maxlen=TRANSITION_LOG_LENGTH)
+        self.transition_log: deque[tuple[float, object, list[Node]]] = deque(maxlen=TRANSITION_LOG_LENGTH)
         self.loss_meter = LossMeter(self._save_retained_run)
         # Stored.
         self.counters = CounterRecord()
@@ -124,7 +124,7 @@ class Ledger:
         self._changed_owners: dict[str, None] = {}
         # Connections.
         self.service_hosts: dict[str, ServiceHost] = {}
-        self._outdated_pilots: dict[Pilot, None] = {}  # See `mark_removed_grant`.
+        self._outdated_pilots: dict[Pilot, None] = {}  # See `mark_removed_grants`.
         self.bridge = Bridge()
         self.pool_version = 0  # Rises with each change of a transfer.
         self.reporting_nodes: OrderedDict[str, Node] = OrderedDict()  # Oldest report first.
@@ -266,14 +266,19 @@ class Ledger:
         self.save(self.counters)
         return self.counters.epoch
 
-    def get_fence_epoch(self, node: Node) -> int:
-        """Return an epoch above that of `node`. Consecutive fences of a step share one, as a set."""
+    def get_fence_epoch(self, previous_epoch: int) -> int:
+        """Return an epoch above `previous_epoch`. Consecutive fences of a step share one, as a set."""
         epoch = self.outbox.fence_epoch
-        if epoch != self.counters.epoch or epoch <= max(
-            node.state.epoch, node.report.epoch if node.report else 0
-        ):
+        if epoch != self.counters.epoch or epoch <= previous_epoch:
             epoch = self.outbox.fence_epoch = self.issue_epoch()
         return epoch
+
+    def skip_epochs(self, epoch: int) -> None:
+        """Make every later fence exceed `epoch`, which an agent has reported."""
+        self.counters.epoch, self.outbox.fence_epoch = max(self.counters.epoch, epoch), None
+
+    def list_transitions(self, node: Node) -> list[tuple[float, object]]:
+        return [(time_s, event) for time_s, event, nodes in self.transition_log if node in nodes]
 
     def issue_sequence(self) -> int:
         self.counters.sequence += 1
@@ -284,7 +289,7 @@ class Ledger:
         self,
         kind: str,
         owner: str | None,
-        nodes: Iterable[Node] = (),
+        nodes: Collection[Node] = (),
         epoch: int | None = None,
         detail: str = "",
         work: Work | None = None,
@@ -293,8 +298,9 @@ class Ledger:
         names = [node.name for node in nodes]
         overdue_s, kill_time_s = {}, self.now_s
         if kind in OWNERSHIP_END_KINDS:
-            for name in names:
-                if (node := self.nodes.get(name)) and node.has_open_notice and isinstance(node.state, Fenced):
+            for node in nodes:
+                name = node.name
+                if node.has_open_notice and isinstance(node.state, Fenced) and name in self.nodes:
                     kill_time_s = max(kill_time_s, node.state.kill_time_s)
                 self.outbox.revoked_nodes.pop(name, None)
                 if name in self.outbox.overdue_s:
@@ -400,13 +406,13 @@ class Ledger:
         return self.policy.get_headroom(len(self.nodes))
 
     def get_pilot_of(self, node: Node) -> Pilot | None:
-        owner = self.owners[node.state.owner] if isinstance(node.state, Granted) else None
+        owner = self.owners[name] if (name := node.state.owner) else None
         return owner if isinstance(owner, Pilot) else None
 
     def get_reclaimable_pilot(self, node: Node) -> Pilot | None:
         """Return the pilot that owns `node`, unless the node is a loan."""
         state = node.state
-        owner = self.owners[state.owner] if isinstance(state, Granted) and state.loan is None else None
+        owner = self.owners[state.owner] if state.owner and state.loan is None else None
         return owner if isinstance(owner, Pilot) else None
 
     def iterate_unowned_nodes(self) -> Iterator[Node]:
@@ -430,25 +436,29 @@ class Ledger:
         failover_margin_s = self.timeouts.leader_timeout_s / 2 if is_inherited else 0.0
         return run.deadline_time_s - max(failover_margin_s, compute_start_margin_s(run))
 
-    def mark_node_dirty(self, node: Node) -> None:
-        """Store the node, and tell its agent and its pilot."""
-        self.outbox.stored_nodes[node] = self.outbox.nodes[node] = None
-        self.availability.mark_node_dirty(node)
+    def mark_nodes_dirty(self, nodes: list[Node]) -> None:
+        """Store the nodes, which have one owner or none, and tell their agents and their pilot."""
+        keys = dict.fromkeys(nodes)
+        self.outbox.stored_nodes |= keys
+        self.outbox.nodes |= keys
+        self.availability.mark_nodes_dirty(keys)
         self.stale_scopes |= ALL_SCOPES
-        if pilot := self.get_pilot_of(node):
-            self.mark_grant(pilot, node)
+        if pilot := self.get_pilot_of(nodes[0]):
+            pilot.unsent_names |= {node.name: None for node in nodes}
+            self.outbox.pilots[pilot] = None
 
-    def mark_grant(self, pilot: Pilot, node: Node) -> None:
-        pilot.unsent_names[node.name] = self.outbox.pilots[pilot] = None
-
-    def mark_removed_grant(self, pilot: Pilot, node: Node) -> None:
+    def mark_removed_grants(self, pilot: Pilot, nodes: list[Node]) -> None:
         """The agent tells the pilot at once. A message to each of many pilots would delay an urgent start."""
-        if len(self.running_pilots) <= MANY_PILOTS_COUNT or node.demand_id not in self.demands["urgent"]:
-            self.mark_grant(pilot, node)
+        pilot.unsent_names |= {node.name: None for node in nodes}
+        urgent_demands = self.demands["urgent"]
+        if len(self.running_pilots) <= MANY_PILOTS_COUNT or any(
+            n.demand_id not in urgent_demands for n in nodes
+        ):
+            self.outbox.pilots[pilot] = None
             return
         if not self._outdated_pilots:
             self.timers.set("removals", self.now_s + REMOVAL_DELAY_S, self._send_removals)
-        pilot.unsent_names[node.name] = self._outdated_pilots[pilot] = None
+        self._outdated_pilots[pilot] = None
 
     def _send_removals(self) -> None:
         for pilot in list(itertools.islice(self._outdated_pilots, REMOVAL_BATCH_SIZE)):
@@ -514,8 +524,8 @@ class Ledger:
         node.drain = drain
         if drain is not None:
             self.withhold_node(node)
-            self.set_preferred_pilot(node, None)
-        self.mark_node_dirty(node)
+            self.set_preferred_pilot([node], None)
+        self.mark_nodes_dirty([node])
         self.request_plan(f"node {node.name} is drained" if drain else None, Scope.ALL)
 
     def withhold_node(self, node: Node) -> None:
@@ -524,15 +534,16 @@ class Ledger:
         if handoff := self.handoffs.get(node.demand_id or ""):
             handoff.withhold_node(node)
 
-    def set_preferred_pilot(self, node: Node, pilot: Pilot | None) -> None:
-        if node.preferred_pilot:
-            del self.pilots[node.preferred_pilot].preferred_nodes[node]
-        elif pilot is None:
-            return
-        node.preferred_pilot = pilot.name if pilot else None
+    def set_preferred_pilot(self, nodes: Iterable[Node], pilot: Pilot | None) -> None:
+        changed_nodes = [node for node in nodes if node.preferred_pilot or pilot]
+        for node in changed_nodes:
+            if node.preferred_pilot:
+                del self.pilots[node.preferred_pilot].preferred_nodes[node]
+            node.preferred_pilot = pilot.name if pilot else None
         if pilot:
-            pilot.preferred_nodes[node] = None
-        self.mark_node_dirty(node)
+            pilot.preferred_nodes |= dict.fromkeys(changed_nodes)
+        for group in split_nodes(changed_nodes, operator.attrgetter("state.owner")):
+            self.mark_nodes_dirty(group)
 
     def rescind_offer(self, node: Node) -> None:
         offer, node.offer = node.offer, None

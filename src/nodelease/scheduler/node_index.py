@@ -75,5 +75,5 @@ def _is_hello_consistent(node: Node, hello: AgentHello | None) -> bool:
         hello is not None
         and hello.description == node.description
         and node.description.holder is None
-        and (not isinstance(node.state, Granted) or node.state.boot_id == hello.boot_id)
+        and (not isinstance(node.state, Granted) or node.granted_boot_id == hello.boot_id)
     )

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable
 
-from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, Probe, RenewNode
+from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, RenewNode
 from nodelease.scheduler import handoff, isolation
 from nodelease.scheduler.batch_pool.decommissions import apply_leave_time
 from nodelease.scheduler.drains import apply_health_report, is_kept_for_drain, remove_nodes
@@ -11,11 +11,10 @@ from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.owners.log_syncs import apply_log_report
-from nodelease.scheduler.owners.pilots import fence_pilot_node
+from nodelease.scheduler.owners.pilots import fence_pilot_nodes
 from nodelease.scheduler.owners.supervision import (
     apply_rank_report,
     apply_stop_report,
-    end_exited_ranks,
     record_rank_loss,
 )
 from nodelease.scheduler.ownership.notices import apply_notice_proof
@@ -23,18 +22,18 @@ from nodelease.scheduler.ownership.states import (
     DISCONNECTED,
     LOST_COMMAND,
     SILENT,
+    Clean,
     Decommission,
     Fenced,
     Granted,
     Quarantine,
-    Revoked,
 )
 from nodelease.scheduler.ownership.transitions import (
     SIGTERM,
     AcceptProof,
     DiscardProof,
     apply_event,
-    fence_node,
+    fence_nodes,
     resend_terms,
 )
 from nodelease.scheduler.planning.results import Scope
@@ -51,7 +50,7 @@ def connect_agent(ledger: Ledger, name: str, hello: AgentHello) -> None:
     node = ledger.nodes.get(name) or _register_node(ledger, name, hello.description)
     node.boot_id, node.new_description = hello.boot_id, hello.description
     # Otherwise the hello may be from a dead predecessor of the owner's agent, until a report follows it.
-    if not isinstance(node.state, Granted) or node.state.boot_id == hello.boot_id:
+    if not isinstance(node.state, Granted) or node.granted_boot_id == hello.boot_id:
         _apply_description(ledger, node, hello.description)
 
 
@@ -62,7 +61,7 @@ def _register_node(ledger: Ledger, name: str, description: NodeDescription) -> N
     if description.holder is None:
         ledger.unreported_names.add(name)
     ledger.add_node(node)
-    fence_node(ledger, node, ledger.now_s)
+    fence_nodes(ledger, [node], ledger.now_s)
     return node
 
 
@@ -75,17 +74,15 @@ def _apply_description(ledger: Ledger, node: Node, description: NodeDescription)
     node.new_description, ledger.node_sizes = None, add_node_size(ledger.node_sizes, description)
     if node.description != description:
         node.description = description
-        ledger.mark_node_dirty(node)
+        ledger.mark_nodes_dirty([node])
         ledger.request_plan(f"node {node.name} has changed")
 
 
 def disconnect_agent(ledger: Ledger, node: Node) -> None:
-    if node.owner and isinstance(run := ledger.owners[node.owner], Run):
-        end_exited_ranks(ledger, run, [node.name])
     node.boot_id = node.report = node.sent_version = None
     ledger.availability.mark_node_dirty(node)  # The report was part of its cost.
     if node.is_clean:
-        apply_event(ledger, node, DiscardProof())
+        apply_event(ledger, [node], DiscardProof())
     if isinstance(node.drain, Decommission) and node.owner is None and not is_kept_for_drain(node):
         remove_nodes(ledger, [node], "its holder job has ended")
     else:
@@ -117,40 +114,65 @@ def _quarantine_silent_nodes(ledger: Ledger) -> None:
         _quarantine_node(ledger, node, SILENT)
 
 
-def _record_liveness(ledger: Ledger, node: Node, nonce: float | None) -> None:
-    node.last_report_time_s = ledger.now_s
-    node.answered_time_s = ledger.now_s if nonce is None or nonce > ledger.now_s else nonce
-    if ledger.isolation_check is not None:
-        isolation.record_answer(ledger, ledger.isolation_check, node)
-    if node in ledger.probed_nodes:
-        ledger.probed_nodes.remove(node)
+def _record_liveness(ledger: Ledger, nodes: list[Node], nonce: float | None) -> None:
+    now_s, reporting_nodes = ledger.now_s, ledger.reporting_nodes
+    answered_time_s = now_s if nonce is None or nonce > now_s else nonce
+    for node in nodes:
+        node.last_report_time_s, node.answered_time_s = now_s, answered_time_s
+        reporting_nodes[node.name] = node
+        reporting_nodes.move_to_end(node.name)
+    for node in nodes if ledger.isolation_check else ():
+        if ledger.isolation_check is not None:
+            isolation.record_answer(ledger, ledger.isolation_check, node)
+    if ledger.probed_nodes:
+        ledger.probed_nodes.difference_update(nodes)
         if not ledger.probed_nodes:
             ledger.request_plan(due_scope=Scope.URGENT)
-    if node.name in ledger.unreported_names:
-        ledger.unreported_names.remove(node.name)
-        ledger.first_report_time_s = ledger.now_s
-    if node.name in ledger.reporting_nodes:
-        ledger.reporting_nodes.move_to_end(node.name)
-        return
-    ledger.reporting_nodes[node.name] = node
+    if ledger.unreported_names and (names := ledger.unreported_names.intersection(n.name for n in nodes)):
+        ledger.unreported_names.difference_update(names)
+        ledger.first_report_time_s = now_s
     if "silent_nodes" not in ledger.timers:
         _quarantine_silent_nodes(ledger)
 
 
-def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
-    if node.new_description is not None:
-        _apply_description(ledger, node, node.new_description)
-    if report.teardown_ms != (node.report.teardown_ms if node.report else 0):
-        ledger.availability.mark_node_dirty(node)
-    node.report, heard_time_s = report, node.last_report_time_s
-    _record_liveness(ledger, node, report.nonce)
+def apply_report(ledger: Ledger, nodes: list[Node], report: NodeReport, expired_epoch: int = 0) -> None:
+    """Apply the `report` that each of `nodes` has sent. `expired_epoch` is that of its `SetReport`."""
+    heard_times_s = [node.last_report_time_s for node in nodes]
+    _record_liveness(ledger, nodes, report.nonce)
+    progressing_nodes = _apply_proofs(ledger, nodes, report)
+    empty_time_s = -math.inf if report.exit_estimate_s is None else ledger.now_s + report.exit_estimate_s
+    is_healthy = report.state in ("owned", "clean") and not (report.is_stopping or report.health_error)
+    is_healthy &= report.leave_at_s is None
+    for node, heard_time_s in zip(nodes, heard_times_s, strict=True):
+        if node.new_description is not None:
+            _apply_description(ledger, node, node.new_description)
+        if report.teardown_ms != (node.report.teardown_ms if node.report else 0):
+            ledger.availability.mark_node_dirty(node)
+        if empty_time_s > node.expected_empty_time_s + ESTIMATE_TOLERANCE_S:
+            progressing_nodes.add(node)
+        node.report, node.expected_empty_time_s = report, empty_time_s
+        if not is_healthy or node.quarantine is not None or node.drain or type(node.state) is Fenced:
+            _apply_health(ledger, node, report)
+        if node.name in ledger.syncing_runs:
+            apply_log_report(ledger, node, report)
+        if node.name in ledger.stopping_runs:
+            apply_stop_report(ledger, node, report, heard_time_s)
+        if report.epoch > (state := node.state).epoch:
+            ledger.skip_epochs(report.epoch)
+            end_ownership(ledger, node, f"the agent is at epoch {report.epoch}, after the ledger")
+        elif state.owner is not None:
+            if expired_epoch == state.epoch:
+                node.sent_version = None
+            _apply_owned_report(ledger, node, state, report, heard_time_s)
+        if node.sent_version != ((state := node.state).epoch, state.version):
+            ledger.outbox.nodes[node] = None
+        is_steady = is_healthy and report.epoch == state.epoch and report.nonce is not None
+        node.steady_state = state if is_steady else None
+    handoff.apply_answers(ledger, nodes, progressing_nodes)
+
+
+def _apply_health(ledger: Ledger, node: Node, report: NodeReport) -> None:
     apply_leave_time(ledger, node, report)
-    was_clean, previous_empty_time_s = node.is_clean, node.expected_empty_time_s
-    if isinstance(node.state, Revoked):
-        _apply_proof(ledger, node, report)
-    node.expected_empty_time_s = (
-        -math.inf if report.exit_estimate_s is None else ledger.now_s + report.exit_estimate_s
-    )
     if report.state == "faulty":
         _quarantine_node(ledger, node, Quarantine("faulty", report.detail or NOT_CLEAN))
     elif report.is_stopping and report.state == "clean":  # The proof serves only the former owner.
@@ -158,39 +180,11 @@ def apply_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
     elif _is_running_lost_command(ledger, node):
         ledger.set_quarantine(node, LOST_COMMAND)
     elif node.quarantine == SILENT and node.answered_time_s < node.question_time_s:  # It may only send.
-        ledger.send("agent", node.name, Probe(nonce=ledger.now_s))
+        ledger.send_probe(node)
     elif node.quarantine is not None:
         ledger.set_quarantine(node, node.start_fault)
     if report.health_error or node.drain:
         apply_health_report(ledger, node, report.health_error)
-    apply_log_report(ledger, node, report)
-    apply_stop_report(ledger, node, report, heard_time_s)
-    if report.epoch > node.state.epoch:
-        ledger.counters.epoch = max(ledger.counters.epoch, report.epoch)
-        end_ownership(ledger, node, f"the agent is at epoch {report.epoch}, after the ledger")
-    elif isinstance(node.state, Granted):
-        _apply_owned_report(ledger, node, node.state, report, heard_time_s)
-    if node.needs_terms:
-        ledger.outbox.nodes[node] = None
-    if node.demand_id is not None:
-        is_later = node.expected_empty_time_s > previous_empty_time_s + ESTIMATE_TOLERANCE_S
-        handoff.apply_answer(ledger, node, has_progress=is_later or node.is_clean != was_clean)
-    is_steady = (
-        report.state in ("owned", "clean")
-        and report.epoch == node.state.epoch
-        and report.nonce is not None
-        and report.leave_at_s is None
-        and not report.health_error
-    )
-    node.steady_state = node.state if is_steady else None
-
-
-def apply_reports(ledger: Ledger, names: Iterable[str], report: NodeReport, expired_epoch: int) -> None:
-    """The arguments are those of a `SetReport`."""
-    for node in map(ledger.nodes.__getitem__, names):
-        if expired_epoch == node.state.epoch and node.owner is not None:
-            node.sent_version = None
-        apply_report(ledger, node, report)
 
 
 def apply_heartbeats(ledger: Ledger, names: Iterable[str]) -> None:
@@ -210,20 +204,26 @@ def apply_heartbeats(ledger: Ledger, names: Iterable[str]) -> None:
             node.last_report_time_s = now_s
             move_to_end(name)
         elif node.report is not None:
-            apply_report(ledger, node, node.report)
+            apply_report(ledger, [node], node.report)
 
 
-def _apply_proof(ledger: Ledger, node: Node, report: NodeReport) -> None:
-    is_proof = report.state == "clean" and report.epoch == node.state.epoch
-    if is_proof and not node.is_clean:
-        apply_event(ledger, node, AcceptProof(report.epoch))
+def _apply_proofs(ledger: Ledger, nodes: list[Node], report: NodeReport) -> set[Node]:
+    """Return the nodes that have gained or lost their proof."""
+    proven_epoch = report.epoch if report.state == "clean" else None
+    proven_nodes = [node for node in nodes if node.state.epoch == proven_epoch and type(node.state) is Fenced]
+    unproven_nodes = [
+        node for node in nodes if type(node.state) is Clean and node.state.epoch != proven_epoch
+    ]
+    if proven_nodes:
+        apply_event(ledger, proven_nodes, AcceptProof(report.epoch))
+    for node in proven_nodes if ledger.notice_proof_times_s else ():
         apply_notice_proof(ledger, node)
-        if node.demand_id is None:
-            ledger.request_plan()
-    elif node.is_clean and not is_proof:
-        apply_event(ledger, node, DiscardProof())
+    for node in unproven_nodes:
+        apply_event(ledger, [node], DiscardProof())
         ledger.withhold_node(node)
+    if unproven_nodes or any(node.demand_id is None for node in proven_nodes):
         ledger.request_plan()
+    return {*proven_nodes, *unproven_nodes}
 
 
 def _is_running_lost_command(ledger: Ledger, node: Node) -> bool:
@@ -237,7 +237,7 @@ def _apply_owned_report(
 ) -> None:
     """`heard_time_s` is that of the node's previous report."""
     owner = ledger.owners[grant.owner]
-    if grant.boot_id != node.boot_id:
+    if node.granted_boot_id != node.boot_id:
         if isinstance(owner, Run) and report.exit_code is not None and report.command_epoch == grant.epoch:
             apply_rank_report(ledger, owner, node, report)
         if node.owner is not None:
@@ -251,7 +251,7 @@ def _apply_owned_report(
                 ledger.send("agent", node.name, RenewNode(grant.epoch, math.inf))
         elif ledger.now_s >= node.refresh_time_s:
             node.refresh_time_s = math.inf
-            resend_terms(ledger, node)
+            resend_terms(ledger, [node])
         if isinstance(owner, Run):
             apply_rank_report(ledger, owner, node, report)
         if node.owner is None:
@@ -264,9 +264,9 @@ def end_ownership(ledger: Ledger, node: Node, reason: str, heard_time_s: float |
     """`heard_time_s` is that of the last report before the loss. The default is the latest report's."""
     owner = ledger.owners[node.owner] if node.owner else None
     if isinstance(owner, Pilot):
-        fence_pilot_node(ledger, owner, node, ledger.now_s, is_lost=True)
+        fence_pilot_nodes(ledger, owner, [node], ledger.now_s, is_lost=True)
     else:
-        fence_node(ledger, node, ledger.now_s)
+        fence_nodes(ledger, [node], ledger.now_s)
     if owner is not None and reason != "end_time":
         ledger.record_event("lost", owner.owner, [node], detail=reason)
         ledger.request_plan(f"{owner.owner} has lost node {node.name}")

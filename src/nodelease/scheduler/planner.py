@@ -55,8 +55,7 @@ def _drop_surplus_preferences(ledger: Ledger) -> None:
         missing_count = max(0, pilot.record.spec.nodes - pilot.regular_node_count)
         if len(pilot.preferred_nodes) > missing_count:
             nodes = sorted(pilot.preferred_nodes, key=lambda n: (not n.is_usable, n.end_time_s, not n.offer))
-            for node in nodes[missing_count:]:
-                ledger.set_preferred_pilot(node, None)
+            ledger.set_preferred_pilot(nodes[missing_count:], None)
 
 
 class Planner:

@@ -100,34 +100,42 @@ def _ask_sample(ledger: Ledger, check: ProgramCheck) -> None:
         _decide_check(ledger, check)
 
 
-def apply_answer(ledger: Ledger, node: Node, answer: ProgramAnswer) -> None:
+def apply_answer(ledger: Ledger, nodes: list[Node], answer: ProgramAnswer) -> None:
+    """Apply the `answer` that each of `nodes` has sent."""
     check = ledger.program_checks.get(answer.query_id)
-    if check is None or node not in check.question_times_s:
+    if check is None or not (nodes := [node for node in nodes if node in check.question_times_s]):
         return
     if not answer.error:
-        ledger.round_trips_s.append(ledger.now_s - check.question_times_s[node])
-        check.able_nodes.add(node)
-        check.errors.pop(node, None)
-        check.hung_nodes.pop(node, None)
-        _restore_node(ledger, check, node)
+        ledger.round_trips_s.append(ledger.now_s - check.question_times_s[nodes[-1]])
+        check.able_nodes.update(nodes)
+        for node in nodes if check.errors or check.hung_nodes or check.faulty_nodes else ():
+            check.errors.pop(node, None)
+            check.hung_nodes.pop(node, None)
+            _restore_node(ledger, check, node)
     else:
         errors = check.hung_nodes if answer.is_pending else check.errors
-        errors[node] = answer.error[:MAX_ERROR_LENGTH]
-        check.able_nodes.discard(node)
-    if node not in check.faulty_nodes and (check.errors or check.hung_nodes):
+        errors |= dict.fromkeys(nodes, answer.error[:MAX_ERROR_LENGTH])
+        check.able_nodes.difference_update(nodes)
+    if (check.errors or check.hung_nodes) and any(node not in check.faulty_nodes for node in nodes):
         time_s = ledger.now_s + FAULT_DELAY_S
         ledger.timers.set(f"faults/{answer.query_id}", time_s, lambda: _remove_faulty_nodes(ledger, check))
         if not check.has_sample and len(check.able_nodes) < ABLE_NODES_PER_FAULTY_NODE:
             _ask_sample(ledger, check)
     if check.able_nodes or len(check.errors) == len(check.question_times_s):
         _decide_check(ledger, check)
-    if not answer.is_pending and node.demand_id and ledger.handoffs[node.demand_id].program_check is check:
+    if answer.is_pending:
+        return
+    nodes = [
+        node for node in nodes if node.demand_id and ledger.handoffs[node.demand_id].program_check is check
+    ]
+    for node in nodes:
         if answer.error:
             ledger.withhold_node(node)
             ledger.request_plan(due_scope=Scope.URGENT)
-        else:
-            node.answered_time_s = max(node.answered_time_s, check.question_times_s[node])
-            handoff.apply_answer(ledger, node, has_progress=False)
+        elif node.answered_time_s < (question_time_s := check.question_times_s[node]):
+            node.answered_time_s = question_time_s
+    if not answer.error:
+        handoff.apply_answers(ledger, nodes)
 
 
 def _decide_check(ledger: Ledger, check: ProgramCheck) -> None:

@@ -11,7 +11,7 @@ from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.handoff_state import Handoff
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.offers import open_offer
-from nodelease.scheduler.owners.pilots import fence_pilot_node
+from nodelease.scheduler.owners.pilots import fence_pilot_nodes
 from nodelease.scheduler.owners.planned_starts import update_planned_starts
 from nodelease.scheduler.owners.supervision import record_step
 from nodelease.scheduler.ownership.states import Fenced, Owned, Reclaiming
@@ -70,7 +70,7 @@ def swap_victim(ledger: Ledger, node: Node, state: Reclaiming, replacement: Node
     handoff.remove_node(node)
     _withdraw_reclaims(ledger, [node])
     _add_node(ledger, handoff, replacement)
-    apply_event(ledger, replacement, ReclaimNode(state.cause, state.kill_time_s))
+    apply_event(ledger, [replacement], ReclaimNode(state.cause, state.kill_time_s))
 
 
 def _remove_nodes(ledger: Ledger, handoff: Handoff, nodes: Iterable[Node]) -> list[Node]:
@@ -91,7 +91,7 @@ def _withdraw_reclaims(ledger: Ledger, nodes: list[Node]) -> None:
     for node in nodes:
         if node.demand_id is None and isinstance(node.state, Reclaiming):
             withdrawn_nodes[node.state.owner].append(node)
-            apply_event(ledger, node, WithdrawReclaim())
+            apply_event(ledger, [node], WithdrawReclaim())
     for owner, owner_nodes in withdrawn_nodes.items():
         ledger.record_event("reclaim_withdrawn", owner, owner_nodes)
 
@@ -158,9 +158,9 @@ def reclaim_victims(
     for node, kill_time_s in assignment.kill_times_s.items():
         state = node.state
         if isinstance(state, Fenced) and state.kill_time_s > kill_time_s:
-            apply_event(ledger, node, AmendRevocation(kill_time_s))
+            apply_event(ledger, [node], AmendRevocation(kill_time_s))
         elif isinstance(state, Reclaiming) and kill_time_s == NO_KILL:
-            apply_event(ledger, node, WithdrawReclaim())
+            apply_event(ledger, [node], WithdrawReclaim())
         elif kill_time_s != NO_KILL and (pilot := ledger.get_pilot_of(node)):
             signal_time_s = kill_time_s - pilot.record.spec.notice_s
             if signal_time_s > now_s:
@@ -178,22 +178,23 @@ def reclaim_victims(
                 or not isinstance(state, Reclaiming)
                 or (state.cause, state.kill_time_s) != (demand.id, kill_time_s)
             ):
-                apply_event(ledger, node, ReclaimNode(demand.id, kill_time_s))
+                apply_event(ledger, [node], ReclaimNode(demand.id, kill_time_s))
     for pilot, nodes in victims.items():
         ledger.record_event("reclaimed", pilot.owner, nodes, detail=f"for {demand.id}")
     if victims:
         counts = {pilot: len(nodes) for pilot, nodes in victims.items()}
         _count_victims(ledger, handoff, counts, handoff.deferred_waste_slot_s)
         handoff.deferred_waste_slot_s = 0.0
+    due_sets: dict[tuple[Pilot, float], list[Node]] = defaultdict(list)
     for index, (node, pilot, kill_time_s) in enumerate(due_victims):
         if demand.kind == "drain" and index >= MAX_CHANGED_NODE_COUNT and isinstance(node.state, Reclaiming):
             plan.limit_validity(None, now_s, now_s + CONTINUATION_DELAY_S)
             continue
         if demand.kind == "drain" and node.drain:
             kill_time_s = compute_drain_kill_time(ledger, node, node.drain)
-        fence_pilot_node(ledger, pilot, node, max(kill_time_s, now_s))
-        if demand.kind in HANDOFF_KINDS:  # The agent answers the nonce of its Revoke.
-            handoff.await_report(node, ledger.step, now_s)
+        due_sets[pilot, max(kill_time_s, now_s)].append(node)
+    for (pilot, kill_time_s), nodes in due_sets.items():
+        fence_pilot_nodes(ledger, pilot, nodes, kill_time_s)  # The handoff then awaits their answers.
     if due_victims and demand.kind not in HANDOFF_KINDS:  # Their pilots can have other nodes at once.
         ledger.timers.set("plan_after_fence", now_s, ledger.request_plan)
 
@@ -232,8 +233,7 @@ def _apply_offers(ledger: Ledger, plan: Plan) -> None:
     for pilot in plan.unserved_pilots:
         pilot.next_reclaim_time_s = ledger.now_s + ledger.policy.idle_release_s
         ledger.timers.set(f"reclaim/{pilot.name}", pilot.next_reclaim_time_s, ledger.request_queue_plan)
-    for node in plan.unneeded_nodes:
-        ledger.set_preferred_pilot(node, None)
+    ledger.set_preferred_pilot(plan.unneeded_nodes, None)
 
 
 def _update_queue(ledger: Ledger, plan: Plan) -> None:

@@ -3,10 +3,11 @@
 import math
 from collections import defaultdict
 from collections.abc import Hashable, Iterable
+from operator import attrgetter
 
 from nodelease.protocol.node import Grant, Revoke
 from nodelease.scheduler.agents.messages import SetTerms
-from nodelease.scheduler.entities import Node, Pilot, Run
+from nodelease.scheduler.entities import Node, Pilot, Run, split_nodes
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.pilots import derive_credential
 from nodelease.scheduler.owners.runs import add_run_terms, get_rank_state
@@ -15,20 +16,26 @@ from nodelease.scheduler.ownership.states import Decommission, Granted, Revoked
 REFRESH_FRACTION = 0.05
 MIN_REFRESHED_DURATION_S = 300.0
 
+_get_terms_inputs = attrgetter("state", "sent_version", "demand_id", "drain")
+
 
 def build_unsent_terms(ledger: Ledger, nodes: Iterable[Node]) -> list[SetTerms[str]]:
     """Return the terms that the reporting agents of `nodes` lack, and record them as sent."""
     groups: dict[Hashable, list[Node]] = defaultdict(list)
-    for node in nodes:
-        if node.report is None or not node.needs_terms:
+    for group in split_nodes([node for node in nodes if node.report is not None], _get_terms_inputs):
+        if not group[0].needs_terms:
             continue
-        if isinstance(state := node.state, Revoked):
-            groups[state, node.demand_id, _get_decommissioned_holder_id(node)].append(node)
+        state, run = group[0].state, ledger.runs.get(group[0].owner or "")
+        if isinstance(state, Revoked) and isinstance(group[0].drain, Decommission):
+            for node in group:
+                groups[state, node.demand_id, _get_decommissioned_holder_id(node)].append(node)
+        elif isinstance(state, Revoked):
+            groups[state, group[0].demand_id] += group
+        elif run is None or run.starting_rank_count == len(run.record.nodes):
+            groups[state] += group
         else:
-            rank_state = get_rank_state(run, node) if (run := ledger.runs.get(state.owner)) else None
-            groups[state.epoch, state.version, state.owner, state.end_time_s, state.loan, rank_state].append(
-                node
-            )
+            for node in group:
+                groups[state, get_rank_state(run, node)].append(node)
     terms = []
     for group in groups.values():
         record_sent_terms(ledger, group)

@@ -63,6 +63,6 @@ def decommission_nodes(
         if not isinstance(drain, Decommission):
             ledger.set_drain(node, Decommission(f"leaving: {reason}", kill_time_s, get_lasting_drain(drain)))
             if node.owner is None:
-                resend_terms(ledger, node)
+                resend_terms(ledger, [node])
         elif kill_time_s < drain.kill_time_s:
             ledger.set_drain(node, Decommission(drain.reason, kill_time_s, drain.next_drain))

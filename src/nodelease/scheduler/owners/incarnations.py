@@ -57,8 +57,7 @@ def start_incarnation(ledger: Ledger, pilot: Pilot) -> None:
     )
     record.incarnation = Incarnation(record.incarnation_number, host.name, host.boot_id, ledger.now_s)
     ledger.outbox.service_hosts[host.name] = None
-    for node in pilot.nodes.values():
-        resend_terms(ledger, node)
+    resend_terms(ledger, list(pilot.nodes.values()))
     ledger.mark_pilot(pilot)
     ledger.record_event("process_started", pilot.owner, detail=f"on {host.name}")
     set_lease_timer(ledger, pilot)

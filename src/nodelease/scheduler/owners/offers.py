@@ -8,7 +8,7 @@ from nodelease.protocol.allocation import Accept, OfferOutcome
 from nodelease.scheduler.entities import Node, OpenOffer, Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Loan
-from nodelease.scheduler.ownership.transitions import AmendGrant, apply_event, grant_node
+from nodelease.scheduler.ownership.transitions import AmendGrant, apply_event, grant_nodes
 from nodelease.scheduler.planning.loans import is_extendable
 from nodelease.scheduler.planning.offers import is_below_minimum
 from nodelease.scheduler.planning.results import OfferTerms
@@ -55,8 +55,7 @@ def _decline_offer(ledger: Ledger, offer: OpenOffer) -> None:
     else:
         pilot.offer_backoffs_s.pop(offer.kind, None)
         pilot.declined_kinds.discard(offer.kind)
-    for node in offer.nodes.values():
-        ledger.set_preferred_pilot(node, None)
+    ledger.set_preferred_pilot(offer.nodes.values(), None)
     ledger.close_offer(offer)
 
 
@@ -83,11 +82,10 @@ def _confirm_nodes(ledger: Ledger, offer: OpenOffer, nodes: list[Node]) -> None:
     if not nodes or end_time_s <= ledger.now_s + ledger.timeouts.return_margin_s:
         return
     epoch = None if offer.kind == "extension" else ledger.issue_epoch()
-    for node in nodes:
-        if epoch is None:
-            apply_event(ledger, node, AmendGrant(end_time_s, Loan(offer.id, ledger.clock_id)))
-        else:
-            grant_node(ledger, node, pilot, epoch, end_time_s, offer.id if offer.kind == "loan" else None)
+    if epoch is None:
+        apply_event(ledger, nodes, AmendGrant(end_time_s, Loan(offer.id, ledger.clock_id)))
+    else:
+        grant_nodes(ledger, nodes, pilot, epoch, end_time_s, offer.id if offer.kind == "loan" else None)
     head = ledger.plan.head if ledger.plan and offer.return_time_s else None
     names = [node.name for node in nodes]
     outcome = OfferRecord(

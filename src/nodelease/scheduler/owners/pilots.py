@@ -32,7 +32,7 @@ from nodelease.scheduler.owners.limits import (
     validate_notice,
 )
 from nodelease.scheduler.ownership.states import Granted, Reclaiming
-from nodelease.scheduler.ownership.transitions import fence_node, grant_node, track_loan
+from nodelease.scheduler.ownership.transitions import fence_nodes, grant_nodes, track_loan
 from nodelease.scheduler.records import PilotRecord
 
 MIN_OPEN_DURATION_S = 30.0  # The process of a pilot without nodes stays this long after a client asks for it.
@@ -181,8 +181,7 @@ def start_pilot(ledger: Ledger, pilot: Pilot, nodes: list[Node], epoch: int) -> 
     record.state, record.start_time_s = "running", ledger.now_s
     record.end_time_s = ledger.now_s + record.spec.walltime_s
     _require_process(ledger, pilot)
-    for node in nodes:
-        grant_node(ledger, node, pilot, epoch, record.end_time_s)
+    grant_nodes(ledger, nodes, pilot, epoch, record.end_time_s)
     ledger.mark_pilot(pilot)
     _track_running_pilot(ledger, pilot)
 
@@ -205,10 +204,8 @@ def stop_pilot(ledger: Ledger, pilot: Pilot, reason: str) -> None:
     record.reason, record.end_time_s = reason, ledger.now_s
     pilot.stop_version = (ledger.term, ledger.step)
     nodes = list(pilot.nodes.values())
-    for node in nodes:
-        fence_node(ledger, node, ledger.now_s + record.spec.notice_s, record.spec.signal_number)
-    for node in list(pilot.preferred_nodes):
-        ledger.set_preferred_pilot(node, None)
+    fence_nodes(ledger, nodes, ledger.now_s + record.spec.notice_s, record.spec.signal_number)
+    ledger.set_preferred_pilot(pilot.preferred_nodes, None)
     for offer in list(pilot.offers.values()):
         ledger.close_offer(offer)
     ledger.timers.cancel(f"walltime/{pilot.owner}")
@@ -242,19 +239,22 @@ def resize_pilot(ledger: Ledger, pilot: Pilot, resize: PilotResize, *, is_admin:
     ledger.request_plan(f"{pilot.owner} was resized")
 
 
-def fence_pilot_node(
-    ledger: Ledger, pilot: Pilot, node: Node, kill_time_s: float, *, is_lost: bool = False
+def fence_pilot_nodes(
+    ledger: Ledger, pilot: Pilot, nodes: list[Node], kill_time_s: float, *, is_lost: bool = False
 ) -> None:
-    """If an urgent request or a failure takes the pilot below its `nodes`, it gets the node back first."""
-    state, spec = node.state, pilot.record.spec
-    request = ledger.runs.get(node.demand_id or "") if node.loan is None else None
-    if request is not None:
-        ledger.loss_meter.expect_loss(node.name, state.epoch, request)
-    is_involuntary = is_lost or (request is not None and request.record.urgent is not None)
-    is_needed = node.loan is None and node.drain is None and pilot.regular_node_count <= spec.nodes
-    fence_node(ledger, node, kill_time_s, spec.signal_number)
-    if is_involuntary and is_needed:
-        ledger.set_preferred_pilot(node, pilot)
+    """If an urgent request or a failure takes the pilot below its `nodes`, it gets those nodes back first."""
+    spec, remaining_count, needed_nodes = pilot.record.spec, pilot.regular_node_count, []
+    for node in nodes:
+        if node.state.loan is not None:
+            continue
+        if request := ledger.runs.get(node.demand_id or ""):
+            ledger.loss_meter.expect_loss(node.name, node.state.epoch, request)
+        is_involuntary = is_lost or (request is not None and request.record.urgent is not None)
+        if is_involuntary and node.drain is None and remaining_count <= spec.nodes:
+            needed_nodes.append(node)
+        remaining_count -= 1
+    fence_nodes(ledger, nodes, kill_time_s, spec.signal_number)
+    ledger.set_preferred_pilot(needed_nodes, pilot)
 
 
 def _apply_demand(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
@@ -316,8 +316,7 @@ def apply_release(ledger: Ledger, pilot: Pilot, release: Release) -> list[Node]:
     ]
     if release.reason == "idle":  # The pilot repeats its release of a withheld node, or uses the node again.
         nodes = select_releasable_nodes(ledger, pilot, nodes)
-    for node in nodes:
-        fence_pilot_node(ledger, pilot, node, ledger.now_s, is_lost=release.reason == "unreachable")
+    fence_pilot_nodes(ledger, pilot, nodes, ledger.now_s, is_lost=release.reason == "unreachable")
     if nodes and release.reason != "drained":
         ledger.record_event("released", pilot.owner, nodes, detail=release.reason)
         ledger.request_plan(f"{pilot.owner} has released nodes")
@@ -344,7 +343,7 @@ def _build_grant(ledger: Ledger, pilot: Pilot, node: Node, state: Granted) -> No
     grant = (
         node.name,
         state.epoch,
-        state.boot_id,
+        node.granted_boot_id,
         credential,
         node.description,
         state.end_time_s,

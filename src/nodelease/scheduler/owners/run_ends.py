@@ -6,7 +6,7 @@ from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.log_syncs import end_log_wait
 from nodelease.scheduler.owners.run_history import archive_run
 from nodelease.scheduler.ownership.states import Fenced
-from nodelease.scheduler.ownership.transitions import fence_node
+from nodelease.scheduler.ownership.transitions import fence_nodes
 from nodelease.scheduler.planning.results import Scope
 from nodelease.scheduler.records import RankFailure, RunRecord
 
@@ -21,10 +21,10 @@ RESTORE_REASON = "the store was restored, and it may have run since the backup; 
 def stop_ranks(ledger: Ledger, run: Run, notice_s: float) -> list[Node]:
     """Fence all nodes of `run`, and return them. An open rank stays open until its node is proven empty."""
     nodes = list(run.nodes.values())
-    for node in nodes:
-        fence_node(ledger, node, ledger.now_s + (notice_s if node.name in run.ranks else 0.0))
-        if node.name in run.ranks:
-            ledger.stopping_runs[node.name] = run
+    open_nodes = [node for node in nodes if node.name in run.ranks]
+    fence_nodes(ledger, [node for node in nodes if node.name not in run.ranks], ledger.now_s)
+    fence_nodes(ledger, open_nodes, ledger.now_s + notice_s)
+    ledger.stopping_runs |= {node.name: run for node in open_nodes}
     run.stopping_ranks |= run.ranks
     run.ranks, run.starting_rank_count = {}, 0
     run.unconfirmed_names.clear()
@@ -38,7 +38,7 @@ def kill_lost_ranks(ledger: Ledger, run: Run) -> None:
     for name, epoch in run.record.lost_epochs.items():
         node = ledger.nodes.get(name)
         if node and isinstance(node.state, Fenced) and node.state.epoch == epoch:
-            fence_node(ledger, node, min(kill_time_s, node.state.kill_time_s))
+            fence_nodes(ledger, [node], min(kill_time_s, node.state.kill_time_s))
 
 
 def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> None:

@@ -24,7 +24,7 @@ from nodelease.scheduler.owners.supervision import (
     supervise_run,
 )
 from nodelease.scheduler.ownership.states import Transfer
-from nodelease.scheduler.ownership.transitions import grant_node
+from nodelease.scheduler.ownership.transitions import grant_nodes
 
 MAX_NAMED_NODE_COUNT = 20  # In an error message.
 
@@ -54,8 +54,7 @@ def start_run(ledger: Ledger, run: Run, nodes: list[Node], epoch: int) -> None:
     record.exit_codes = [None for _ in nodes]
     if record.urgent:
         record.urgent.secured_node_count = len(nodes)
-    for node in nodes:
-        grant_node(ledger, node, run, epoch, record.end_time_s)
+    grant_nodes(ledger, nodes, run, epoch, record.end_time_s)
     record_step(ledger, run, "committed")
     ledger.mark_run(run)
     _track_ranks(ledger, run)

@@ -16,7 +16,7 @@ from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.log_syncs import add_syncing_rank, start_log_wait
 from nodelease.scheduler.owners.run_ends import describe_rank_end, finish_run, stop_ranks
-from nodelease.scheduler.ownership.transitions import fence_node, resend_terms
+from nodelease.scheduler.ownership.transitions import fence_nodes, resend_terms
 from nodelease.scheduler.records import RankFailure
 
 FAILURE_NOTICE_S = 1.0  # From SIGTERM to SIGKILL for the ranks that are coupled to a failed one.
@@ -44,8 +44,7 @@ def get_last_start_time(ledger: Ledger, run: Run) -> float:
 
 def move_end_time(ledger: Ledger, run: Run, end_time_s: float, detail: str) -> None:
     run.record.end_time_s = end_time_s
-    for node in run.nodes.values():
-        resend_terms(ledger, node, end_time_s)
+    resend_terms(ledger, list(run.nodes.values()), end_time_s)
     ledger.request_plan(f"{run.owner} ends later")
     ledger.mark_run(run)
     ledger.record_event("extended", run.owner, detail=detail)
@@ -127,26 +126,6 @@ def excuse_starting_ranks(ledger: Ledger, run: Run) -> None:
     if record.urgent and has_started and not record.urgent.has_excused_ranks:
         record.urgent.has_excused_ranks = True
         ledger.mark_run(run)
-
-
-def apply_pending_exits(ledger: Ledger, run: Run) -> bool:
-    """End the ranks that only wait for their logs. Return whether that has decided the result of `run`."""
-    has_pending_exit, record = end_exited_ranks(ledger, run, list(run.ranks)), run.record
-    has_succeeded = has_pending_exit and record.spec.is_once and record.exit_codes[:1] == [0]
-    return has_succeeded or run.owner not in ledger.open_runs
-
-
-def end_exited_ranks(ledger: Ledger, run: Run, names: list[str]) -> bool:
-    """Apply the `pending_exit` of the open ranks on `names`, and return whether there was one."""
-    has_pending_exit = False
-    for node in [ledger.nodes[name] for name in names if name in run.ranks]:
-        if (report := node.report) and (pending := report.pending_exit) and report.epoch == node.state.epoch:
-            has_pending_exit = True
-            report = msgspec.structs.replace(
-                report, exit_code=pending.exit_code, output_error=pending.output_error
-            )
-            apply_rank_report(ledger, run, node, report)
-    return has_pending_exit
 
 
 def _record_errors(ledger: Ledger, run: Run, node: Node, index: int, report: NodeReport) -> None:
@@ -348,8 +327,7 @@ def _advance_run(ledger: Ledger, run: Run) -> None:
 def _return_finished_nodes(ledger: Ledger, run: Run) -> None:
     """The commit that frees a node stores its exit code too, because its next Grant erases the agent's."""
     nodes = [node for node in run.nodes.values() if node.name not in run.ranks]
-    for node in nodes:
-        fence_node(ledger, node, ledger.now_s)
+    fence_nodes(ledger, nodes, ledger.now_s)
     if nodes:
         ledger.record_event("released", run.owner, nodes, detail="the command has ended there")
     ledger.mark_run(run)
@@ -404,7 +382,7 @@ def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
             run.record.restart_count < run.record.spec.restarts or not _is_outage(ledger)
         )
         for node in lost_nodes:
-            fence_node(ledger, node, now_s if is_killed else node.end_time_s, has_notice=False)
+            fence_nodes(ledger, [node], now_s if is_killed else node.end_time_s, has_notice=False)
             if not is_killed:
                 run.record.lost_epochs[node.name] = node.state.epoch
         ledger.record_event("lost", run.owner, lost_nodes, detail="the agent is silent")

@@ -13,7 +13,7 @@ class InvariantError(NodeleaseError):
 def check_invariants(ledger: Ledger) -> None:
     for node in ledger.nodes.values():
         if violation := _find_violation(ledger, node):
-            history = [entry for entry in ledger.transition_log if entry[1] == node.name]
+            history = ledger.list_transitions(node)
             raise InvariantError(f"node {node.name!r} in {node.state} {violation}, after {history=}")
     for owner in ledger.owners.values():
         if names := [node.name for node in owner.nodes.values() if node.owner != owner.owner]:

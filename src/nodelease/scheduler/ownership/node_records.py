@@ -25,7 +25,7 @@ def build_record(node: Node) -> NodeRecord:
     record = NodeRecord(node.name, node.description, state.epoch, state.version)
     record.demand_id, record.preferred_pilot = node.demand_id, node.preferred_pilot
     if isinstance(state, Granted):
-        record.owner, record.boot_id, record.end_time_s = state.owner, state.boot_id, state.end_time_s
+        record.owner, record.boot_id, record.end_time_s = state.owner, node.granted_boot_id, state.end_time_s
         if state.loan is not None:
             record.loan_id, record.loan_clock_id = state.loan.id, state.loan.clock_id
         if isinstance(state, Reclaiming):
@@ -55,12 +55,12 @@ def load_node(record: NodeRecord) -> Node:
         state = Fenced(record.epoch, record.version, *times_s, record.signal_number)
     else:
         loan = None if record.loan_id is None else Loan(record.loan_id, record.loan_clock_id)
-        grant = (record.epoch, record.version, record.owner, record.boot_id, record.end_time_s, loan)
+        grant = (record.epoch, record.version, record.owner, record.end_time_s, loan)
         state = Owned(*grant)
         if record.reclaim_time_s is not None:
             demand_id = demand_id or UNKNOWN_CAUSE
             state = Reclaiming(*grant, demand_id, record.reclaim_time_s)
-    node = Node(record.name, record.description, state, drain=_load_drain(record))
+    node = Node(record.name, record.description, state, record.boot_id, drain=_load_drain(record))
     node.demand_id, node.preferred_pilot = demand_id, record.preferred_pilot
     node.has_open_notice = record.has_open_notice
     if isinstance(state, Granted) and state.owner.startswith("pilot:"):

@@ -1,9 +1,10 @@
-"""The four states of a node's ownership. Its quarantine and its drain are independent of them.
+"""The four states of a node's ownership. The nodes of a set share one state object.
 
 Owned(A, e) <-> Reclaiming(cause) -> Fenced(e') <-> Clean -> Owned(B, e'')
 """
 
-from typing import Literal
+import math
+from typing import ClassVar, Literal
 
 from msgspec import Struct
 
@@ -17,7 +18,6 @@ class Granted(Struct, frozen=True, gc=False):
     epoch: int
     version: int  # Rises when the terms of the grant change.
     owner: str
-    boot_id: str
     end_time_s: float
     loan: Loan | None
 
@@ -39,6 +39,9 @@ class Revoked(Struct, frozen=True, gc=False):
     signal_time_s: float
     kill_time_s: float
     signal_number: int
+    owner: ClassVar[None] = None
+    end_time_s: ClassVar[float] = -math.inf
+    loan: ClassVar[None] = None
 
 
 class Fenced(Revoked, frozen=True):

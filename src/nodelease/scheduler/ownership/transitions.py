@@ -1,13 +1,14 @@
 """The only writer of `Node.state`: one table from a state and an event to the next state."""
 
 from collections.abc import Callable
+from operator import attrgetter
 from typing import Any
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from nodelease.protocol.errors import NodeleaseError
-from nodelease.scheduler.entities import Node, Pilot, Run
+from nodelease.scheduler.entities import Node, Pilot, Run, split_nodes
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.notices import open_notice, record_notice_ends
 from nodelease.scheduler.ownership.states import (
@@ -25,6 +26,7 @@ from nodelease.scheduler.planning.demands import DRAIN
 
 SIGTERM = 15
 MIN_OVERDUE_S = 1.0  # A leader that runs ends an expired grant sooner.
+MAX_LOGGED_NODE_COUNT = 100  # Of one transition, for the message of an error.
 
 
 class Event(Struct, frozen=True, gc=False):
@@ -86,12 +88,12 @@ def _amend_grant(state: Owned | Reclaiming, event: AmendGrant) -> OwnershipState
 def _start_reclaim(state: Granted, event: ReclaimNode) -> OwnershipState | None:
     if state.loan is not None or not state.owner.startswith("pilot:"):
         return None
-    grant = (state.epoch, state.version, state.owner, state.boot_id, state.end_time_s, None)
+    grant = (state.epoch, state.version, state.owner, state.end_time_s, None)
     return Reclaiming(*grant, event.cause, event.kill_time_s)
 
 
 def _withdraw_reclaim(state: Reclaiming, _: WithdrawReclaim) -> OwnershipState:
-    return Owned(state.epoch, state.version, state.owner, state.boot_id, state.end_time_s, None)
+    return Owned(state.epoch, state.version, state.owner, state.end_time_s, None)
 
 
 def _amend_revocation(state: Fenced | Clean, event: AmendRevocation) -> OwnershipState:
@@ -127,41 +129,58 @@ TRANSITIONS: dict[tuple[type, type], Callable[[Any, Any], OwnershipState | None]
 }
 
 
-def apply_event(ledger: Ledger, node: Node, event: Event) -> None:
-    """Change the node's state. The step's output stores it, and tells the node's agent and its pilot."""
-    previous = node.state
+_get_state = attrgetter("state")
+_get_leave_time = attrgetter("leave_time_s")
+_get_fence_inputs = attrgetter("state", "drain", "leave_time_s")
+
+
+def apply_event(ledger: Ledger, nodes: list[Node], event: Event) -> None:
+    """Change the nodes' states. The step's output stores them, and tells their agents and their pilots."""
+    for group in split_nodes(nodes, _get_state):
+        _change_state(ledger, group, event)
+
+
+def _change_state(ledger: Ledger, nodes: list[Node], event: Event) -> None:
+    """`nodes` have equal states."""
+    previous = nodes[0].state
     transition = TRANSITIONS.get((type(previous), type(event)))
     state = transition(previous, event) if transition else None
     if state is None:
-        history = [entry for entry in ledger.transition_log if entry[1] == node.name]
-        raise InvalidTransitionError(f"node {node.name!r} in {previous} got {event}, after {history=}")
-    ledger.transition_log.append((ledger.now_s, node.name, event))
-    node.state = state
+        history = ledger.list_transitions(nodes[0])
+        raise InvalidTransitionError(f"node {nodes[0].name!r} in {previous} got {event}, after {history=}")
+    ledger.transition_log.append((ledger.now_s, event, nodes[:MAX_LOGGED_NODE_COUNT]))
+    for node in nodes:
+        node.state = state
     if type(event) in (AcceptProof, DiscardProof):
-        ledger.availability.mark_node_dirty(node)
+        ledger.availability.mark_nodes_dirty(nodes)
         return
     if state.epoch != previous.epoch:
-        if node.offer is not None:
-            ledger.rescind_offer(node)
+        for node in nodes:
+            if node.offer is not None:
+                ledger.rescind_offer(node)
         if isinstance(previous, Granted):
-            _remove_from_owner(ledger, node, previous)
+            _remove_from_owner(ledger, nodes, previous)
         if isinstance(state, Granted):
-            ledger.owners[state.owner].nodes[node.name] = node
-    ledger.mark_node_dirty(node)
+            owned_nodes = ledger.owners[state.owner].nodes
+            for node in nodes:
+                owned_nodes[node.name], node.granted_boot_id = node, node.boot_id or ""
+    ledger.mark_nodes_dirty(nodes)
     if isinstance(state, Granted) and state.loan is not None:
-        track_loan(ledger, node, state)
+        for node in nodes:
+            track_loan(ledger, node, state)
 
 
-def _remove_from_owner(ledger: Ledger, node: Node, grant: Granted) -> None:
-    owner = ledger.owners[grant.owner]
-    del owner.nodes[node.name]
-    node.cost = None
-    ledger.outbox.revoked_nodes[node.name] = grant.owner
+def _remove_from_owner(ledger: Ledger, nodes: list[Node], grant: Granted) -> None:
+    owner, revoked_nodes = ledger.owners[grant.owner], ledger.outbox.revoked_nodes
+    for node in nodes:
+        del owner.nodes[node.name]
+        node.cost, revoked_nodes[node.name] = None, grant.owner
     if (overdue_s := ledger.now_s - grant.end_time_s) > MIN_OVERDUE_S:
-        ledger.outbox.overdue_s[node.name] = round(overdue_s, 3)
+        ledger.outbox.overdue_s |= {node.name: round(overdue_s, 3) for node in nodes}
     if isinstance(owner, Pilot):
-        ledger.mark_removed_grant(owner, node)
-        if owner.loaned_nodes.pop(node.name, None):
+        ledger.mark_removed_grants(owner, nodes)
+        for node in nodes if grant.loan is not None else ():
+            del owner.loaned_nodes[node.name]
             ledger.timers.cancel(f"loan/{node.name}")
 
 
@@ -170,20 +189,29 @@ def track_loan(ledger: Ledger, node: Node, grant: Granted) -> None:
     if pilot := ledger.get_pilot_of(node):
         pilot.loaned_nodes[node.name] = node
         ledger.timers.set(
-            f"loan/{node.name}", grant.end_time_s, lambda: fence_node(ledger, node, ledger.now_s)
+            f"loan/{node.name}", grant.end_time_s, lambda: fence_nodes(ledger, [node], ledger.now_s)
         )
 
 
-def grant_node(
-    ledger: Ledger, node: Node, owner: Pilot | Run, epoch: int, end_time_s: float, loan_id: str | None = None
+def grant_nodes(
+    ledger: Ledger,
+    nodes: list[Node],
+    owner: Pilot | Run,
+    epoch: int,
+    end_time_s: float,
+    loan_id: str | None = None,
 ) -> None:
     loan = None if loan_id is None else Loan(loan_id, ledger.clock_id)
-    state = Owned(epoch, 0, owner.owner, node.boot_id or "", min(end_time_s, node.leave_time_s), loan)
-    if node.has_open_notice:
+    if ledger.notice_proof_times_s and any(node.has_open_notice for node in nodes):
         record_notice_ends(ledger)
-    apply_event(ledger, node, GrantNode(state))
+    for group in split_nodes(nodes, _get_leave_time):
+        apply_event(
+            ledger,
+            group,
+            GrantNode(Owned(epoch, 0, owner.owner, min(end_time_s, group[0].leave_time_s), loan)),
+        )
     if isinstance(owner, Pilot) or owner.record.urgent is None:
-        ledger.set_preferred_pilot(node, None)
+        ledger.set_preferred_pilot(nodes, None)
 
 
 def compute_drain_kill_time(ledger: Ledger, node: Node, drain: Drain) -> float:
@@ -201,31 +229,39 @@ def compute_drain_kill_time(ledger: Ledger, node: Node, drain: Drain) -> float:
     return drain.kill_time_s
 
 
-def fence_node(
-    ledger: Ledger, node: Node, kill_time_s: float, signal_number: int = SIGTERM, *, has_notice: bool = True
+def fence_nodes(
+    ledger: Ledger,
+    nodes: list[Node],
+    kill_time_s: float,
+    signal_number: int = SIGTERM,
+    *,
+    has_notice: bool = True,
 ) -> None:
-    """End the node's ownership. Its processes get SIGKILL at `kill_time_s`, and `signal_number` now."""
-    if isinstance(node.state, Granted):
-        kill_time_s = min(kill_time_s, node.state.end_time_s)
-    if node.drain is not None and ledger.get_reclaimable_pilot(node):
-        node.drain = replace(node.drain, kill_time_s=compute_drain_kill_time(ledger, node, node.drain))
-        kill_time_s = min(kill_time_s, node.drain.kill_time_s)
-    kill_time_s = max(kill_time_s, ledger.now_s)
-    signal_time_s = ledger.now_s if has_notice else kill_time_s
-    state = Fenced(ledger.get_fence_epoch(node), 0, signal_time_s, kill_time_s, signal_number)
-    has_owner = node.owner is not None
-    apply_event(ledger, node, FenceNode(state))
-    if has_owner and kill_time_s > signal_time_s:
-        open_notice(ledger, node)
-    if node.demand_id is not None:
-        ledger.handoffs[node.demand_id].await_report(node, ledger.step, ledger.now_s)
+    """End the nodes' ownership. Their processes get SIGKILL at `kill_time_s`, and `signal_number` now."""
+    for group in split_nodes(nodes, _get_fence_inputs):
+        first_node, previous = group[0], group[0].state
+        time_s = min(kill_time_s, previous.end_time_s) if previous.owner else kill_time_s
+        if (drain := first_node.drain) is not None and ledger.get_reclaimable_pilot(first_node):
+            drain = replace(drain, kill_time_s=compute_drain_kill_time(ledger, first_node, drain))
+            time_s = min(time_s, drain.kill_time_s)
+            for node in group:
+                node.drain = drain
+        time_s = max(time_s, ledger.now_s)
+        signal_time_s = ledger.now_s if has_notice else time_s
+        state = Fenced(ledger.get_fence_epoch(previous.epoch), 0, signal_time_s, time_s, signal_number)
+        _change_state(ledger, group, FenceNode(state))
+        for node in group if previous.owner and time_s > signal_time_s else ():
+            open_notice(ledger, node)
+    for node in nodes:
+        if node.demand_id is not None:
+            ledger.handoffs[node.demand_id].await_report(node, ledger.step, ledger.now_s)
 
 
-def resend_terms(ledger: Ledger, node: Node, end_time_s: float = 0.0) -> None:
+def resend_terms(ledger: Ledger, nodes: list[Node], end_time_s: float = 0.0) -> None:
     """Send the grant or the revocation of the current epoch again. `end_time_s` can extend a grant."""
-    state = node.state
-    if isinstance(state, Revoked):
-        apply_event(ledger, node, AmendRevocation(state.kill_time_s))
-    else:
-        end_time_s = max(state.end_time_s, min(end_time_s, node.leave_time_s))
-        apply_event(ledger, node, AmendGrant(end_time_s, state.loan))
+    for group in split_nodes(nodes, _get_fence_inputs):
+        if isinstance(state := group[0].state, Revoked):
+            _change_state(ledger, group, AmendRevocation(state.kill_time_s))
+        else:
+            time_s = max(state.end_time_s, min(end_time_s, group[0].leave_time_s))
+            _change_state(ledger, group, AmendGrant(time_s, state.loan))

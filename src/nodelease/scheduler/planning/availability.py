@@ -3,10 +3,12 @@
 A plan reads groups and their counts, and reads single nodes only to choose among them.
 """
 
+import itertools
 import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from operator import attrgetter
 from typing import Literal, NamedTuple, TypeVar
 
 import numpy as np
@@ -141,6 +143,9 @@ class Availability:
     def mark_node_dirty(self, node: Node) -> None:
         self._changed_nodes[node] = None
 
+    def mark_nodes_dirty(self, nodes: Iterable[Node]) -> None:
+        self._changed_nodes.update(dict.fromkeys(nodes))
+
     def remove_node(self, node: Node) -> None:
         self._changed_nodes.pop(node, None)
         if kind := self.kinds.pop(node, None):
@@ -165,8 +170,13 @@ class Availability:
 
     def refresh(self) -> None:
         changed_nodes, self._changed_nodes = self._changed_nodes, {}
-        for node in changed_nodes:
-            position, group = self._positions.get(node), _get_group(node)
+        for _, equal_nodes in itertools.groupby(changed_nodes, _get_group_inputs):
+            nodes = list(equal_nodes)
+            self._move_nodes(nodes, _get_group(nodes[0]))
+
+    def _move_nodes(self, nodes: list[Node], group: Group) -> None:
+        for node in nodes:
+            position = self._positions.get(node)
             if position is None:
                 kind = self._update_kind(node, None)
             elif _has_usable_kind(node, position):
@@ -261,6 +271,9 @@ def _get_kind(node: Node) -> NodeKind:
         "" if description.holder is None else node.name,
         description.is_firm,
     )
+
+
+_get_group_inputs = attrgetter("state", "quarantine", "preferred_pilot")
 
 
 def _get_group(node: Node) -> Group:

@@ -5,16 +5,18 @@ that of the latest set that names it, and that of the `NodeRecord` if no set doe
 ones name all its nodes, and rewritten when they name most.
 """
 
+import itertools
 from collections import defaultdict
 from collections.abc import Collection, Hashable, Iterable, Iterator
 from dataclasses import dataclass
+from functools import cached_property
+from operator import attrgetter
 
 from msgspec.structs import replace
 
 from nodelease.protocol.node import NodeDescription
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ownership.node_records import build_record
-from nodelease.scheduler.ownership.states import Granted
 from nodelease.scheduler.records import NODE_PREFIX, NodeRecord, NodeSetRecord, Record
 
 MAX_SET_NODE_COUNT = 1000  # A follower applies one set without a pause.
@@ -24,10 +26,18 @@ MIN_REWRITTEN_NODE_COUNT = 16
 _NO_DESCRIPTION = NodeDescription("", 0)
 
 
-@dataclass(slots=True, eq=False)
+# The inputs of `build_record` for which a set has no list.
+_get_shared_fields = attrgetter("state", "drain", "demand_id", "has_open_notice")
+
+
+@dataclass(eq=False)
 class _NodeSet:
     record: NodeSetRecord
-    indices: dict[str, int]  # In `record`, of the nodes that no later set names.
+    node_count: int = 0  # Of those that no later set names.
+
+    @cached_property
+    def indices(self) -> dict[str, int]:
+        return {name: index for index, name in enumerate(self.record.names)}
 
 
 class NodeSetLog:
@@ -46,8 +56,7 @@ class NodeSetLog:
     def start_term(self, term: int) -> None:
         self._term = term
         self.is_enabled |= bool(self._sets)
-        for name in sorted(self._removed_names):
-            self._remove_from_set(name)
+        self._move_nodes(sorted(self._removed_names), None)
         self._removed_names.clear()
 
     def apply_record(self, record: NodeRecord | NodeSetRecord) -> list[NodeRecord]:
@@ -55,23 +64,30 @@ class NodeSetLog:
         if isinstance(record, NodeRecord):
             self._descriptions[record.name] = record.description
             self._removed_names.discard(record.name)
-            return [self._build_record(record.name) if record.name in self._sets_by_name else record]
+            node_set = self._sets_by_name.get(record.name)
+            return [
+                self._build_record(node_set.record, node_set.indices[record.name]) if node_set else record
+            ]
         self.apply_deletion(record.key)
-        node_set = self._sets[record.key] = _NodeSet(record, {})
+        node_set = self._sets[record.key] = _NodeSet(record)
         self._shrunken_sets[node_set] = None
-        for index, name in enumerate(record.names):
-            previous = self._sets_by_name.get(name)
-            if previous is None or previous.record.sequence < record.sequence:
-                self._remove_from_set(name)
-                self._sets_by_name[name], node_set.indices[name] = node_set, index
-        self._removed_names.update(name for name in node_set.indices if name not in self._descriptions)
-        return [self._build_record(name) for name in node_set.indices if name in self._descriptions]
+        indices = {
+            name: index
+            for index, name in enumerate(record.names)
+            if (previous := self._sets_by_name.get(name)) is None
+            or previous.record.sequence < record.sequence
+        }
+        self._move_nodes(indices, node_set)
+        self._removed_names.update(name for name in indices if name not in self._descriptions)
+        return [
+            self._build_record(record, index) for name, index in indices.items() if name in self._descriptions
+        ]
 
     def apply_deletion(self, key: str) -> None:
         """The commit that deletes a set has put its nodes into later sets, or has removed them."""
         if node_set := self._sets.pop(key, None):
             self._shrunken_sets.pop(node_set, None)
-            for name in node_set.indices:
+            for name in self._list_current_names(node_set):
                 del self._sets_by_name[name]
                 self._removed_names.discard(name)
         elif key.startswith(NODE_PREFIX):
@@ -85,7 +101,7 @@ class NodeSetLog:
         """Return the records that store `nodes`, and the keys to delete besides `deleted_keys`."""
         for name in [key.removeprefix(NODE_PREFIX) for key in deleted_keys if key.startswith(NODE_PREFIX)]:
             self._descriptions.pop(name, None)
-            self._remove_from_set(name)
+            self._move_nodes([name], None)
         records: list[Record] = []
         for node in nodes:
             if not self.is_enabled or self._descriptions.get(node.name) is not node.description:
@@ -95,12 +111,12 @@ class NodeSetLog:
         empty_keys = []
         for node_set in self._shrunken_sets:
             stored_count = len(node_set.record.names)
-            if not node_set.indices:
+            if not node_set.node_count:
                 empty_keys.append(self._sets.pop(node_set.record.key).record.key)
             elif stored_count >= max(
-                MAX_STORED_PER_CURRENT_NAME * len(node_set.indices), MIN_REWRITTEN_NODE_COUNT
+                MAX_STORED_PER_CURRENT_NAME * node_set.node_count, MIN_REWRITTEN_NODE_COUNT
             ):
-                records.append(_drop_former_nodes(node_set))
+                records.append(self._drop_former_nodes(node_set))
         self._shrunken_sets.clear()
         return records, empty_keys
 
@@ -110,50 +126,53 @@ class NodeSetLog:
             build_record(nodes[0]), name="", description=_NO_DESCRIPTION, boot_id="", preferred_pilot=None
         )
         record = NodeSetRecord((self._term, self._set_count), state, [node.name for node in nodes])
-        record.boot_ids = [node.state.boot_id for node in nodes if isinstance(node.state, Granted)]
+        if state.owner is not None:
+            record.boot_ids = [node.granted_boot_id for node in nodes]
         if any(preferred_pilots := [node.preferred_pilot for node in nodes]):
             record.preferred_pilots = preferred_pilots
-        node_set = self._sets[record.key] = _NodeSet(record, {})
-        for index, name in enumerate(record.names):
-            self._remove_from_set(name)
-            self._sets_by_name[name], node_set.indices[name] = node_set, index
+        node_set = self._sets[record.key] = _NodeSet(record)
+        self._move_nodes(record.names, node_set)
         return record
 
-    def _remove_from_set(self, name: str) -> None:
-        if node_set := self._sets_by_name.pop(name, None):
-            del node_set.indices[name]
-            self._shrunken_sets[node_set] = None
+    def _move_nodes(self, names: Collection[str], node_set: _NodeSet | None) -> None:
+        for previous in filter(None, map(self._sets_by_name.pop, names, itertools.repeat(None))):
+            previous.node_count -= 1
+            self._shrunken_sets[previous] = None
+        if node_set is not None:
+            node_set.node_count = len(names)
+            self._sets_by_name |= dict.fromkeys(names, node_set)
 
-    def _build_record(self, name: str) -> NodeRecord:
-        node_set = self._sets_by_name[name]
-        record, index = node_set.record, node_set.indices[name]
+    def _list_current_names(self, node_set: _NodeSet) -> list[str]:
+        names = node_set.record.names if node_set.node_count else ()
+        return [name for name in names if self._sets_by_name.get(name) is node_set]
+
+    def _drop_former_nodes(self, node_set: _NodeSet) -> NodeSetRecord:
+        record, names = node_set.record, self._list_current_names(node_set)
+        indices = list(map(node_set.indices.__getitem__, names))
+        node_set.record = replace(
+            record,
+            names=names,
+            boot_ids=record.boot_ids and [record.boot_ids[index] for index in indices],
+            preferred_pilots=record.preferred_pilots
+            and [record.preferred_pilots[index] for index in indices],
+        )
+        del node_set.indices
+        return node_set.record
+
+    def _build_record(self, record: NodeSetRecord, index: int) -> NodeRecord:
         return replace(
             record.state,
-            name=name,
-            description=self._descriptions[name],
+            name=record.names[index],
+            description=self._descriptions[record.names[index]],
             boot_id=record.boot_ids[index] if record.boot_ids else "",
             preferred_pilot=record.preferred_pilots[index] if record.preferred_pilots else None,
         )
 
 
 def _group_nodes(nodes: Iterable[Node]) -> Iterator[list[Node]]:
-    """The key has each input of `build_record` for which a set has no list."""
     groups: dict[Hashable, list[Node]] = defaultdict(list)
-    for node in nodes:
-        state = replace(node.state, boot_id="") if isinstance(node.state, Granted) else node.state
-        groups[state, node.drain, node.demand_id, node.has_open_notice].append(node)
-    for group in groups.values():
-        for index in range(0, len(group), MAX_SET_NODE_COUNT):
-            yield group[index : index + MAX_SET_NODE_COUNT]
-
-
-def _drop_former_nodes(node_set: _NodeSet) -> NodeSetRecord:
-    record, indices = node_set.record, node_set.indices.values()
-    node_set.record = replace(
-        record,
-        names=list(node_set.indices),
-        boot_ids=record.boot_ids and [record.boot_ids[index] for index in indices],
-        preferred_pilots=record.preferred_pilots and [record.preferred_pilots[index] for index in indices],
-    )
-    node_set.indices = {name: index for index, name in enumerate(node_set.indices)}
-    return node_set.record
+    for key, group in itertools.groupby(nodes, _get_shared_fields):
+        groups[key] += group
+    for members in groups.values():
+        for index in range(0, len(members), MAX_SET_NODE_COUNT):
+            yield members[index : index + MAX_SET_NODE_COUNT]
