@@ -38,6 +38,10 @@ The fault simulator gives each replica two gateways in 5 of 11 seeds, pauses and
 `lease_bound` states the bound of invariant 3 directly. A first version relied on `one_attempt` to catch a table that ignores its
 authority, and that planted bug survived two minutes of seeds: few tasks outlast a lease and its margin.
 
+Its first finding was as old as the gateways: one that stalls for less than `authority_timeout_s` is not replaced, but with a `node_timeout_s` of
+3 s its ranks were declared lost and restarted (1 of about 800 seeds). The defaults leave 8 s. Now a gateway's silence of half a heartbeat interval
+restarts the ranks' timeouts, as a new leader's greetings do.
+
 ## Not done
 
 - **A run's node list is still sent to each node,** so its bytes grow with the square of the run's size: 180 MB for 10,000 scattered nodes. The

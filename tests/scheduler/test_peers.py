@@ -129,6 +129,20 @@ def test_no_timeout_runs_for_a_connected_peer_before_its_greeting(cluster):
     assert not ledger.quarantined_nodes
 
 
+@pytest.mark.parametrize(("link_silence_s", "is_lost"), [(0.1, True), (2.0, False)])
+def test_silence_of_a_gateway_is_not_that_of_its_ranks(link_silence_s, is_lost):
+    cluster = Cluster(4)
+    job_id = cluster.submit_job(2, 1000, kill_on_failure=True)
+    failover = Failover(cluster)
+    ledger = failover.start_term()
+    failover.run_steps(3, 1.0)
+    failover.greeted_names.remove(cluster.get_run(job_id).nodes[0])
+    failover.run_steps(int(TIMEOUT_S) - 2, 1.0)
+    failover.peers.record_link_silence(link_silence_s)
+    failover.run_steps(4, 1.0)
+    assert ("lost" in ledger.runs[f"job:{job_id}"].record.rank_states) == is_lost
+
+
 def test_connected_node_that_never_reports_is_quarantined(cluster):
     cluster.start_pilot("a", NODE_COUNT)
     failover = Failover(cluster)

@@ -104,6 +104,12 @@ class Peers:
         self._links.remove(link)
         link.remove_agents()
 
+    def record_link_silence(self, duration_s: float) -> None:
+        """A stalled gateway holds its agents' reports, so no rank is lost for that silence."""
+        leader = self._leader
+        if leader is not None and duration_s >= leader.scheduler.ledger.timeouts.heartbeat_interval_s / 2:
+            leader.scheduler.record_greeting(self._clock.read_time_s())
+
     def create_standby(self) -> Standby:
         """Return an empty standby, which follows the agents' connections until `set_leader`."""
         self._standby = Standby(self._agent_hellos)

@@ -64,7 +64,7 @@ class GatewayHandle:
         self.socket_count = 0
         self.ready_at_s = math.inf  # When its first message arrived.
         self.has_handshake_backlog = False
-        self._socket_channel = socket_channel
+        self._socket_channel, self._peers = socket_channel, peers
         self._silence_s = 0.0
 
     def pass_socket(self, tcp_socket: socket.socket, received: bytes) -> bool:
@@ -84,6 +84,8 @@ class GatewayHandle:
                 await asyncio.wait_for(self.link.closed.wait(), CHECK_INTERVAL_S)
                 return "has closed its link"
             self._silence_s += CHECK_INTERVAL_S
+            if self.end.agents:
+                self._peers.record_link_silence(self._silence_s)
         return f"has been silent for {self._silence_s:.1f} s"
 
     def _handle_message(self, _: Connection, message: GatewayToReplica) -> None:
