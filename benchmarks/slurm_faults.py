@@ -240,6 +240,14 @@ def run_workload(workload: SiteWorkload, site: Site, shared_directory: Path) -> 
     ids_by_kind = workload.send_requests(end_time_s)
     jobs.result()
     workload.finish(TIMEOUT_S)
+    # A granted script has started, but its probes need srun. The request must then report the failure.
+    for fault in [each for each in workload.history.interruptions if site.controller in each.nodes]:
+        for call in workload.history.urgent_calls:
+            is_failed = call.id in ids_by_kind["script"] and call.final_state == "failed"
+            if is_failed and call.sent_at_s < fault.end_at_s and fault.start_at_s < call.answered_at_s + 2:
+                print(f"script {call.id} failed while slurmctld was down")
+                interruption = Interruption(frozenset(call.nodes), call.sent_at_s, call.answered_at_s)
+                workload.history.interruptions.append(interruption)
     wait_for_last_records(workload.evidence.directory)
     verdict = check_gate(workload.evidence, workload.history)
     verdict.violations.extend(check_remote_attempts(workload.evidence))

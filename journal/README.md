@@ -102,6 +102,7 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
 - [Ending 300 holders at once](slurm-congestion.md)
 - [The bridge on a site with job limits and unequal nodes](slurm-site-limits.md)
 - [Asking Slurm whether a script can start](slurm-start-check.md)
+- [The bridge on separate machines](slurm-separate-machines.md)
 - [Where the time goes between clean nodes and a batch script's start](slurm-start-delay.md)
 
 ## Interfaces and documents
