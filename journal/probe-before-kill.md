@@ -47,6 +47,21 @@ for each faulty one, and at most 5% of the cluster leave service.
 **`granted` waits for every rank,** except those whose nodes are quarantined after the commit. Late starts move the end time once,
 after the last start, where each used to send a Grant to every node.
 
+## Gain
+
+`lost_victims.py` with 75 of 250 real nodes on one VM of 32 cores, alternating between `b3ed5f83` and `486af0a9`. Four victims fail just
+before each request. The cells are the medians of 6 requests in each of three runs, in ms. Every gate passed.
+
+| Fault | Before | Now | Ratio to no fault, now | Substitutes in a run |
+| --- | --- | --- | --- | --- |
+| None | 89, 105, 97 | 99, 86, 99 | | 0, as before |
+| Agents killed | 89, 82, 82 | 90, 97, 94 | 0.91, 1.13, 0.95 | 0, as before |
+| Cut off | 194, 176, 174; max 299 | 110, 115, 107; max 201 | 1.11, 1.34, 1.08 | 0 instead of 28 or 29 |
+| Agents stopped | 593, 597, 597; max 610 | 103, 107, 111; max 130 | 1.04, 1.24, 1.12 | 0 instead of 29 or 30 |
+
+The first row shows no cost. The second, whose nodes the plan avoids in both versions, suggests up to 12 ms. The parts of the
+change were not measured separately.
+
 ## Wrong guesses
 
 - Queue entries were to ask first too. But a backfilled job's slack can equal its victims' notice period, so 20 ms lost it the
@@ -57,6 +72,8 @@ after the last start, where each used to send a Grant to every node.
   then lost its nodes faster than it confirmed them.
 - Earliest deadline first let a waiting request displace an admitted advance notice after a failover, whose admission is not
   stored. Inherited requests go by age.
+- A request's nodes miss their former pilot if that has borrowed up to its `max_nodes` meanwhile. Limiting its loans returns them,
+  but idles nodes beside a backlog, which the planner's oracle rejects. That issue is open.
 
 The commit that stores a request now precedes the one with its fences, so a handoff has three commits instead of two. The first overlaps the
 probes, but costs its full time on a slow disk.
