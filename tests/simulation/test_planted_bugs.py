@@ -20,6 +20,7 @@ from nodelease.scheduler import nodes
 from nodelease.scheduler.agents.messages import Authority
 from nodelease.scheduler.agents.table import NO_AUTHORITY, AgentTable
 from nodelease.scheduler.api import step_routes
+from nodelease.scheduler.handoff_state import Handoff
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners import runs, supervision
 from nodelease.scheduler.ownership import transitions
@@ -44,6 +45,10 @@ def wrap_function(monkeypatch, target, name, wrapper):
 
 async def return_at_once(process):
     pass
+
+
+def ignore_failed_lookups(monkeypatch):
+    monkeypatch.setattr(Handoff, "is_able", lambda *_: True)
 
 
 def grant_before_clean(monkeypatch):
@@ -284,6 +289,7 @@ CASES = [  # (plant_bug, profile, expected_checks)
     (acknowledge_tasks_before_commit, "pilot", {"accepted_task", "one_result"}),
     (requeue_attempts_on_disconnect, "mixed", {"one_attempt"}),
     (count_exit_after_sigterm_as_result, "none", {"true_result"}),
+    (ignore_failed_lookups, "mixed", {"able_node"}),
     (omit_start_deadline, "scheduler", {"start_deadline"}),
     (ignore_clock_witnesses, "scheduler", {"cluster_time"}),
     (omit_return_margin, "scheduler", {"loan_return"}),
@@ -321,6 +327,14 @@ def crash_only_all_replicas(monkeypatch):
     monkeypatch.setattr(Injector, "start", start)
 
 
+def break_only_mounts(monkeypatch):
+    def start(injector):
+        injector._faults = [injector._break_mount]
+        injector._schedule_fault()
+
+    monkeypatch.setattr(Injector, "start", start)
+
+
 def isolate_leader_with_nodes(monkeypatch):
     def start(injector):
         def cut_network():
@@ -338,6 +352,7 @@ def isolate_leader_with_nodes(monkeypatch):
 FAULT_SELECTIONS = {
     renew_node_leases_without_authority: isolate_leader_with_nodes,
     ignore_clock_witnesses: crash_only_all_replicas,
+    ignore_failed_lookups: break_only_mounts,
 }
 
 
