@@ -20,7 +20,7 @@ and 4 nodes that are needed in 130 s. The figures cover 145 s.
 
 Batch jobs lose the same 240 node-seconds either way, but only the partition gives them to pilots. The reservation was not built into
 the bridge. It has one advantage: `scontrol show reservations` shows a later period to Slurm's administrator. Ours is only
-queried every minute, so a maintenance that is put on top of it makes it short instead of being refused.
+queried, so a maintenance that is put on top of it makes it short instead of being refused.
 
 A reservation for next month must not hold nodes from today on. Nothing precedes a waiting holder of the top tier, so it has a node
 within the longest `MaxTime` of the partitions that it cannot preempt. That is its lead time, and until then `sbatch --test-only` vouches for it.

@@ -203,6 +203,23 @@ def test_reservation_that_falls_short_says_so_once(cluster, cause):
     assert message not in cluster.view.build_status("leader").warnings
 
 
+def test_job_does_not_keep_a_guaranteed_node_from_the_batch_system():
+    cluster = GuaranteedCluster()
+    cluster.add_guaranteed_holders("g1")
+    job_id = cluster.submit_job(1, 100)
+    assert cluster.list_spare_nodes() == ["g1"]
+    cluster.sync_pool(released_holder_ids=["guaranteed-g1"])
+    cluster.advance_time(50)
+    assert cluster.get_run(job_id).state == "running"
+
+
+def test_no_node_of_an_unknown_type_is_acquired_for_a_label():
+    cluster = GuaranteedCluster()
+    cluster.add_holders("h1", is_firm=False)
+    cluster.request_urgent(1, gpus=1)
+    assert [acquisition.group_keys for acquisition in cluster.sync_pool().acquisitions] == [()]
+
+
 def test_holder_leaves_before_a_maintenance(cluster):
     cluster.add_guaranteed_holders("g1")
     cluster.sync_pool(maintenances=[Maintenance(nodes=["g1"], remaining_s=100)])

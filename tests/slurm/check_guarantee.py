@@ -1,7 +1,10 @@
 """The guaranteed part of the pool on a real Slurm. test_real_slurm.py runs this file."""
 
+import json
 import os
 import signal
+import subprocess
+import sys
 import time
 
 import pytest
@@ -135,6 +138,32 @@ def test_request_shortens_the_grace_of_the_holders_that_it_replaces(start_site):
     with site.workload.record_interruption(site.slurm.node_names):
         assert request_command(site, 3, deadline_s=35, grace_s=2).status == "granted"
     assert check_gate(site).requeued_task_count == 3 * 2
+
+
+def test_guaranteed_holders_use_only_the_nodes_of_the_pool(start_site):
+    site = start_site(*(line.replace("=pool Nodes=ALL", "=pool Nodes=n[7-8]") for line in PARTITION_LINES))
+    assert request_command(site, 3).status == "refused"
+    assert request_command(site, 2).nodes == ["n7", "n8"]
+
+
+def test_doctor_prints_the_line_that_the_guarantee_lacks(start_site):
+    site = start_site(*LIMITED_LINES, starts_bridge=False, holder_time_limit_s=HOUR_S)
+    argv = [
+        sys.executable,
+        "-m",
+        "nodelease",
+        "--json",
+        "doctor",
+        f"--config={site.cluster.site_config_path}",
+    ]
+
+    def list_findings():
+        findings = json.loads(subprocess.run(argv, capture_output=True).stdout)
+        return [(f["status"], f["detail"].rpartition(": ")[2]) for f in findings if f["check"] == "slurm"]
+
+    assert [status for status, _ in list_findings()] == ["ok"]
+    run_slurm_command("scontrol", "update", "PartitionName=batch", "PriorityTier=20")
+    assert list_findings() == [("error", "PartitionName=urgent PriorityTier=21")]
 
 
 def test_spare_nodes_return_to_slurm_when_a_job_waits(start_site):

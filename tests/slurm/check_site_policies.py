@@ -83,7 +83,7 @@ def run_accounting(slurm, port, *account_commands):
         def start_daemon(*argv):
             stack.callback(stack.enter_context(subprocess.Popen(argv, cwd=directory)).kill)
 
-        options = ["--no-defaults", f"--datadir={directory}/database", "--user=root"]
+        options = ["--no-defaults", f"--datadir={directory}/database", f"--tmpdir={directory}", "--user=root"]
         run_slurm_command("mariadb-install-db", *options)
         options += [f"--socket={directory}/database.sock", f"--port={port + 1}", "--bind-address=127.0.0.1"]
         start_daemon("mariadbd", *options, "--skip-grant-tables")
@@ -183,3 +183,26 @@ def test_preemption_by_qos_loses_no_task(start_site, base_port, mode, grace_s):
         assert call.status == "granted", call.reason
         assert site.client.wait_for_urgent(call.id, timeout_s=TIMEOUT_S).state == "succeeded"
         assert 3 * 2 <= check_gate(site).requeued_task_count <= (3 + 2) * 2
+
+
+@needs_accounting
+def test_guaranteed_holders_of_a_qos_preempt_and_are_not_preempted(start_site, base_port):
+    site = start_site(starts_bridge=False, submit_options=["--qos=low"], urgent_qos="top")
+    commands = (
+        "add qos low PreemptMode=cancel GraceTime=60",
+        "add qos high Preempt=low",
+        "add qos top Preempt=low",
+        "add cluster private",
+        "modify user root set qos=normal,low,high,top",
+    )
+    with run_accounting(site.slurm, base_port + 98, *commands):
+        site.start_bridge()
+        fill_pool(site)
+        site.client.create_reservation("shift", user="root", nodes=3, start_time="now", duration_s="8h")
+        options = ("--array=1-2", "--nodes=5", "--exclusive", "--qos=high", "--output=/dev/null")
+        run_slurm_command("sbatch", *options, "--wrap=sleep 900")
+        wait_for(lambda: len(list_pool_nodes(site)) == 3)
+        assert (
+            site.client.request_urgent(["true"], nodes=3, deadline_s=60, walltime_s=60, grace_s=0).status
+            == "granted"
+        )

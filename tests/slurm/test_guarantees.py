@@ -89,6 +89,23 @@ def test_successors_are_submitted_before_the_release_of_a_script():
     assert isinstance(driver.run_until_change(), ReleaseJob)
 
 
+def test_queries_of_many_reservations_delay_no_script_and_no_holder_and_follow_a_maintenance():
+    driver = create_driver(
+        *(replace(REQUEST, key=f"reservation:{index}", kind="query") for index in range(50))
+    )
+    assert isinstance(driver.run_until_change(), AcquireNodes)
+    driver.missing_count = 1
+    assert driver.run_until_change() == SubmitHolders(1)
+    driver.missing_count = 0
+    driver.jobs.append(HELD_JOB)
+    driver.set_transfer(job_id="9", nodes=["n1"])
+    assert isinstance(driver.run_until_change(), ReleaseJob)
+    driver.jobs, driver.transfers = [], []
+    assert len(list(iter(driver.run_until_change, None))) == 49
+    driver.policy = MAINTENANCE_POLICY
+    assert isinstance(driver.run_until_change(), AcquireNodes)
+
+
 def test_waiting_holders_are_replaced_with_an_overlap():
     driver = create_driver(STANDING)
     job_ids = add_waiting_jobs(driver, driver.run_until_change())

@@ -8,6 +8,7 @@ import math
 import re
 import time
 from collections.abc import Callable, Collection, Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 from nodelease.config import Pool
@@ -51,9 +52,11 @@ class NodeAcquirer:
         preemptor_argv: Sequence[str],
         submit_holders: Callable[[int, float, Collection[str], Sequence[str]], None],
     ) -> None:
-        self._pool, self._order, self._submit_array = pool, order, submit_holders
+        self._pool, self._submit_array = pool, submit_holders
         self._configuration = read_configuration()
         self._policy: SitePolicy = read_policy(pool, self._configuration)
+        other_nodes = self._policy.guaranteed_nodes - self._policy.holder_nodes  # They may not be enrolled.
+        self._order = replace(order, excluded_nodes=order.excluded_nodes | other_nodes)
         self._qos_options = [f"--qos={pool.urgent_qos}"] if pool.urgent_qos else []
         self._argv = [*preemptor_argv, *self._qos_options, "--mem=0", "--output=/dev/null", "--chdir=/"]
         self._min_limit_s = math.ceil((order.lifetime_s + LIFETIME_MARGIN_S) / 60) * 60.0

@@ -10,7 +10,14 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from nodelease.config import Pool
-from nodelease.integrations.slurm.batch_system import Job, NodeOrder, ScriptState, SitePolicy, Window
+from nodelease.integrations.slurm.batch_system import (
+    MAINTENANCE_MARGIN_S,
+    Job,
+    NodeOrder,
+    ScriptState,
+    SitePolicy,
+    Window,
+)
 from nodelease.integrations.slurm.calls import (
     AcquireNodes,
     Call,
@@ -56,6 +63,9 @@ class Bridge:
         self._holders = HolderPlanner(pool, absence_timeout_s, max_loan_s)
         self._guarantees = GuaranteePlanner(pool, self._holders)
         self._policy: SitePolicy | None = None
+        self._reservation_times_s: list[
+            tuple[frozenset[str], float]
+        ] = []  # The batch system's, as last reviewed.
         self._policy_read_at_s = self._policy_due_s = -math.inf
         self._transfers = TransferPlanner(pool.poll_interval_s)
         self._state: PoolState | None = None
@@ -156,7 +166,10 @@ class Bridge:
             return call
         if now_s >= self._node_types_due_s and self._is_listing_valid and not is_urgent:
             return ListNodeTypes()
-        return ListJobs(self._transfers.recorded_keys) if now_s >= listing_time_s else None
+        if now_s >= listing_time_s + (CALL_INTERVAL_S if not is_urgent and self._is_listing_valid else 0.0):
+            return ListJobs(self._transfers.recorded_keys)
+        call = None if is_urgent or not is_informed else self._guarantees.plan_review(now_s)
+        return call or (ListJobs(self._transfers.recorded_keys) if now_s >= listing_time_s else None)
 
     def handle_jobs(
         self, jobs: list[Job], now_s: float, script_states: Mapping[str, ScriptState] | None = {}
@@ -190,6 +203,17 @@ class Bridge:
         self._holders.update_windows(windows, now_s)
 
     def handle_policy(self, policy: SitePolicy, now_s: float) -> None:
+        times_s = [
+            (window.nodes, now_s + window.remaining_s) for window in policy.reservations if window.remaining_s
+        ]
+        if len(times_s) != len(self._reservation_times_s) or any(
+            nodes != old_nodes or abs(time_s - old_time_s) > MAINTENANCE_MARGIN_S
+            for (nodes, time_s), (old_nodes, old_time_s) in zip(
+                times_s, self._reservation_times_s, strict=True
+            )
+        ):
+            self._reservation_times_s = times_s
+            self._guarantees.expire_reviews()
         self._policy, self._policy_read_at_s = policy, now_s
         self._listing_errors.pop(ReadPolicy, None)
         self._holders.update_policy(policy, now_s)

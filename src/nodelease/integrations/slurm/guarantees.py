@@ -12,7 +12,7 @@ from nodelease.integrations.slurm.calls import AcquireNodes, Call, CancelJobs
 from nodelease.integrations.slurm.holders import HolderPlanner, format_key
 from nodelease.protocol.pool import Acquisition, AcquisitionReport, PoolState
 
-QUERY_INTERVAL_S = 60.0
+QUERY_INTERVAL_S = 600.0  # A change of the batch system's reservations repeats each query at once.
 RETRY_INTERVAL_S = 1.0  # After a failed call for a deadline.
 JOIN_TIME_S = 2.0  # From a holder's first report until the scheduler counts on its node.
 # A standing acquisition changes its key when a script ends, just as its waiting holders are about to start.
@@ -98,26 +98,16 @@ class GuaranteePlanner:
         standing_jobs = (jobs for key, jobs in self._incoming_jobs.items() if key.startswith(STANDING_PREFIX))
         is_growing = bool(successors) or any(not job.is_waiting for jobs in standing_jobs for job in jobs)
         self._growth_start_s = min(self._growth_start_s, now_s) if is_growing else math.inf
-        is_growing &= (
-            now_s < self._growth_start_s + SUCCESSION_TIME_S
-        )  # Those may be all that a request lacks.
+        # Those may be all that a request lacks.
+        is_growing &= now_s < self._growth_start_s + SUCCESSION_TIME_S
         successor_count = len(successors)
         for key, acquisition in self._acquisitions.items():
-            progress = self._progress[key]
-            count = acquisition.node_count - progress.incoming_count
+            count = acquisition.node_count - self._progress[key].incoming_count
             if acquisition.kind == "standing" and count > 0:
                 count, successor_count = count - successor_count, max(0, successor_count - count)
-            is_due = now_s >= progress.due_s
-            if acquisition.kind == "query":
-                is_due |= progress.answer is not None and progress.answer.node_count < count
-            if count > 0 and is_due and not (is_growing and acquisition.kind == "deadline"):
-                order = self._create_order(self._state, key, count, now_s)
-                if (
-                    acquisition.kind == "standing"
-                    or order.preemptor_id
-                    or not self._refuse_order(order, now_s)
-                ):
-                    return AcquireNodes(order)
+            is_deferred = _is_review(acquisition) or (is_growing and acquisition.kind == "deadline")
+            if not is_deferred and (call := self._plan_order(key, count, now_s)):
+                return call
         kept_keys = {job.key for job in successors}
         kept_keys.update(
             key
@@ -126,6 +116,31 @@ class GuaranteePlanner:
         )
         surplus_ids = self._list_surplus_ids(kept_keys)
         return CancelJobs(surplus_ids, is_waiting_only=True) if surplus_ids else None
+
+    def plan_review(self, now_s: float) -> Call | None:
+        """Query the nodes of an accepted reservation again. There may be many, so other calls go first."""
+        calls = (
+            self._plan_order(key, acquisition.node_count, now_s)
+            for key, acquisition in self._acquisitions.items()
+            if _is_review(acquisition)
+        )
+        return next(filter(None, calls), None)
+
+    def expire_reviews(self) -> None:
+        for key, acquisition in self._acquisitions.items():
+            if _is_review(acquisition):
+                self._progress[key].due_s = -math.inf
+
+    def _plan_order(self, key: str, count: int, now_s: float) -> Call | None:
+        progress, is_query = self._progress[key], self._acquisitions[key].kind == "query"
+        has_grown = is_query and progress.answer is not None and progress.answer.node_count < count
+        if self._state is None or count <= 0 or not (has_grown or now_s >= progress.due_s):
+            return None
+        order = self._create_order(self._state, key, count, now_s)
+        if (refusal := self._find_refusal(order)) is None:
+            return AcquireNodes(order)
+        self.handle_answer(order, AcquisitionReport(key=order.key, node_count=count, refusal=refusal), now_s)
+        return None
 
     def _list_surplus_ids(self, kept_keys: Collection[str]) -> list[str]:
         job_ids = []
@@ -169,19 +184,18 @@ class GuaranteePlanner:
             is_successor=bool(acquisition.script_nodes),
         )
 
-    def _refuse_order(self, order: NodeOrder, now_s: float) -> bool:
-        """Return whether that needs no call to the batch system."""
+    def _find_refusal(self, order: NodeOrder) -> str | None:
+        """Return one that needs no call to the batch system."""
+        if self._acquisitions[order.job_key].group_keys == ():
+            return "the batch system has no such nodes"
+        if order.kind == "standing" or order.preemptor_id:
+            return None
         if order.remaining_s < 0:
-            refusal = "no time is left to start holders"
-        elif order.node_count > order.max_added_count + (order.kind == "deadline") * len(
-            order.replaceable_nodes
-        ):
-            refusal = f"{order.node_count} further nodes exceed the pool's max_nodes={self._pool.max_nodes}"
-        else:
-            return False
-        answer = AcquisitionReport(key=order.key, node_count=order.node_count, refusal=refusal)
-        self.handle_answer(order, answer, now_s)
-        return True
+            return "no time is left to start holders"
+        replaceable_count = len(order.replaceable_nodes) if order.kind == "deadline" else 0
+        if order.node_count > order.max_added_count + replaceable_count:
+            return f"{order.node_count} further nodes exceed the pool's max_nodes={self._pool.max_nodes}"
+        return None
 
     def handle_answer(self, order: NodeOrder, answer: AcquisitionReport, now_s: float) -> None:
         progress = self._progress[order.job_key]
@@ -203,6 +217,10 @@ class GuaranteePlanner:
             progress.answer = AcquisitionReport(key=order.key, node_count=order.node_count, refusal=error)
         if is_job_limit and order.kind == "standing":
             self._max_submission_count = max(1, order.node_count // 2)
+
+
+def _is_review(acquisition: Acquisition) -> bool:
+    return acquisition.kind == "query" and acquisition.is_stored
 
 
 def _format_job_key(acquisition: Acquisition, now_s: float) -> str:

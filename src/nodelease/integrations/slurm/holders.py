@@ -128,10 +128,9 @@ class HolderPlanner:
         return [id for id, time_s in self._spare_times_s.items() if time_s <= since_s]
 
     def count_pool_nodes(self, *, is_guaranteed_only: bool) -> int:
-        """Count the holders that run and are not leaving, and the guaranteed ones that wait."""
+        """Count those that run and are not leaving. The total includes waiting guaranteed holders."""
         job_ids = {job.id for job in self._jobs.values() if job.kind == "guaranteed"}
-        if not is_guaranteed_only:
-            job_ids.update(self._states)
+        job_ids = job_ids.intersection(self._states) if is_guaranteed_only else job_ids.union(self._states)
         return len(job_ids.difference(self._list_ids("leaving")))
 
     def plan_call(self, now_s: float) -> Call | None:

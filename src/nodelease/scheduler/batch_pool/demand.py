@@ -42,6 +42,8 @@ def list_group_keys(
     ledger: Ledger, constraints: Constraints, same_label: str | None = None
 ) -> tuple[str, ...] | None:
     """Return the groups whose nodes are suitable, or None if all are."""
+    if not ledger.bridge.node_groups:  # Jobs would be preempted for nodes that may not suit.
+        return () if constraints.labels or constraints.gpus or constraints.memory_mb or same_label else None
     groups = _list_matching_groups(ledger, _select_label_value(ledger, constraints, same_label))
     return None if len(groups) == len(ledger.bridge.node_groups) else tuple(sorted(g.key for g in groups))
 

@@ -215,7 +215,10 @@ def _list_lasting_nodes(ledger: Ledger) -> list[Node]:
     return [
         node
         for node in ledger.nodes.values()
-        if is_guaranteed(node) and node.drain is None and node.leave_time_s >= min_leave_time_s
+        if node.description.is_firm
+        and is_guaranteed(node)
+        and node.drain is None
+        and node.leave_time_s >= min_leave_time_s
         if node.quarantine is None or node.may_rejoin
     ]
 
@@ -226,8 +229,9 @@ def _estimate_waste(ledger: Ledger, node: Node) -> float:
 
 def list_protected_nodes(ledger: Ledger) -> set[Node]:
     """Return those that no request may take: of commands, of loans, and of the pilots' minimums."""
-    nodes = {node for node in ledger.nodes.values() if node.owner and not ledger.get_reclaimable_pilot(node)}
+    nodes = {node for run in ledger.open_runs.values() for node in run.nodes.values()}
     for pilot in ledger.running_pilots.values():
+        nodes.update(pilot.loaned_nodes.values())
         if min_count := pilot.record.spec.min_nodes:
             candidates = [
                 node
@@ -251,10 +255,13 @@ def list_replaceable_nodes(ledger: Ledger, protected_nodes: set[Node]) -> list[N
 def list_needed_nodes(ledger: Ledger, protected_nodes: set[Node]) -> set[Node]:
     """Return the firm nodes that must stay. No plan needs others, so a release causes no acquisition."""
     nodes = [node for node in ledger.nodes.values() if node.description.is_firm and node.is_usable]
-    needed_nodes = {node for node in nodes if node in protected_nodes or node.demand_id is not None}
-    nodes = [node for node in nodes if node not in protected_nodes]
+    # A job or a loan runs on after its holder's release. A stream of them must not keep the node for ever.
+    busy_nodes = {node for node in nodes if node.loan or (node.owner or "").startswith("job:")}
+    kept_nodes = protected_nodes - busy_nodes
+    needed_nodes = {n for n in nodes if n in kept_nodes or n.demand_id in ledger.demands["urgent"]}
+    nodes = [node for node in nodes if node not in kept_nodes]
     nodes.sort(
-        key=lambda n: (n.description.holder is not None, n not in needed_nodes, -n.leave_time_s, n.name)
+        key=lambda n: (n in busy_nodes, is_guaranteed(n), n not in needed_nodes, -n.leave_time_s, n.name)
     )
     for constraints, count, min_leave_time_s in _list_needs(ledger):
         suitable_nodes = [

@@ -7,7 +7,6 @@ from nodelease.scheduler.batch_pool.bridge import BRIDGE_TIMEOUT_S
 from nodelease.scheduler.batch_pool.decommissions import apply_maintenances, decommission_nodes
 from nodelease.scheduler.batch_pool.demand import compute_balance
 from nodelease.scheduler.batch_pool.guarantees import (
-    is_guaranteed,
     list_acquisitions,
     list_needed_nodes,
     list_protected_nodes,
@@ -116,7 +115,7 @@ def build_pool_state(ledger: Ledger) -> PoolState:
         elif isinstance(node.drain, Decommission | Transfer):
             nodes.append(PoolNode(node.name, holder.id, "leaving"))
         else:
-            is_spare = is_guaranteed(node) and node not in needed_nodes
+            is_spare = holder.is_guaranteed and node not in needed_nodes
             nodes.append(
                 PoolNode(node.name, holder.id, "surplus" if node in surplus_nodes else "used", is_spare)
             )
@@ -129,7 +128,7 @@ def build_pool_state(ledger: Ledger) -> PoolState:
         drained_nodes=[
             node.name
             for node in ledger.nodes.values()
-            if node.description.holder and get_lasting_drain(node.drain)
+            if node.drain and node.description.holder and get_lasting_drain(node.drain)
         ],
         acquisitions=acquisitions,
         replaceable_nodes=[node.name for node in replaceable_nodes if node.name not in acquired_names],
