@@ -6,7 +6,7 @@ import sys
 import pytest
 
 from nodelease.agent.containment.process_table import has_ended
-from nodelease.agent.ownership import CLOSE_TIMEOUT_S
+from nodelease.agent.deadlines import CLOSE_TIMEOUT_S
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import NodeReport, Probe, Revoke
 from tests.agent.harness import list_main_processes, open_patched_site, wait_until
@@ -14,8 +14,8 @@ from tests.agent.test_containment import find_containment
 from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_system
 
 IGNORED_CLOSE_SCRIPT = """
-from nodelease.agent import ownership
-ownership.CLOSE_TIMEOUT_S = 600
+from nodelease.agent import deadlines
+deadlines.CLOSE_TIMEOUT_S = 600
 from nodelease.agent.containment.handle import Containment
 from nodelease.agent.effects import CloseContainment
 send = Containment.send

@@ -65,8 +65,8 @@ def spawn_and_block(*arguments):
 spawner.spawn_process = spawn_and_block
 """
 NO_CLOSE_TIMEOUT_SCRIPT = """
-from nodelease.agent import ownership
-ownership.CLOSE_TIMEOUT_S = 600
+from nodelease.agent import deadlines
+deadlines.CLOSE_TIMEOUT_S = 600
 """
 NODE_FAULTS = {  # Test ID: (prologue, expected_cause)
     "fork": (FAILED_CALL_SCRIPT.format("spawner.spawn_process", 11), "Resource temporarily unavailable"),

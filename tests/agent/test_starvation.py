@@ -43,8 +43,8 @@ os._exit(0)
 # From the task's exit, the init is runnable but makes no progress for `delay_s`.
 RUNNABLE_INIT_SCRIPT = """
 import pathlib, sys, time
-from nodelease.agent import ownership
-ownership.CLOSE_TIMEOUT_S = {close_timeout_s}
+from nodelease.agent import deadlines
+deadlines.CLOSE_TIMEOUT_S = {close_timeout_s}
 from nodelease.agent.containment import handle
 from nodelease.agent.containment.reaper import Reaper
 handle.MAX_CLOSE_EXTENSION_COUNT = {extension_count}

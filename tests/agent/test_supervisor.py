@@ -38,8 +38,8 @@ from tests.agent.test_starts import LATE_TAKEOVER_SCRIPT, NO_CLOSE_TIMEOUT_SCRIP
 requires_root = pytest.mark.skipif(not IS_ROOT, reason="only a root agent changes the account")
 
 NO_DEFERRAL_TIMEOUT_SCRIPT = """
-from nodelease.agent import ownership
-ownership.MAX_DEFERRAL_S = ownership.CLOSE_TIMEOUT_S = 600
+from nodelease.agent import deadlines
+deadlines.MAX_DEFERRAL_S = deadlines.CLOSE_TIMEOUT_S = 600
 """
 # The first keeper that finds the file `block` never applies that deadline.
 BLOCKED_KEEPER_SCRIPT = """

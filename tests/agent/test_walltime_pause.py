@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from nodelease.agent.containment.channel import CheckExits
 from nodelease.agent.containment.process_table import has_ended, is_stopped
+from nodelease.agent.deadlines import CLOSE_TIMEOUT_S, STALL_TOLERANCE_S
 from nodelease.agent.effects import SendReport, SetKillTimer
-from nodelease.agent.ownership import CLOSE_TIMEOUT_S, STALL_TOLERANCE_S
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import NodeReport, RankCommand

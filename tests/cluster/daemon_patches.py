@@ -73,7 +73,7 @@ def disable_fence():
 
 def miss_daemons():
     """Bug: the agent tracks only main processes, and reports a clean node without emptying the namespace."""
-    from nodelease.agent import ownership
+    from nodelease.agent import deadlines
     from nodelease.agent.containment.handle import Containment
     from nodelease.agent.containment.reaper import Reaper
     from nodelease.agent.effects import CloseContainment
@@ -89,7 +89,7 @@ def miss_daemons():
     Containment.send = send_without_closing
     Containment.release = lambda self: None  # The supervisor would otherwise kill the daemons.
     Reaper._group_orphans = lambda _: {}
-    ownership.CLOSE_TIMEOUT_S = 600.0  # The kernel timer would otherwise kill the daemons.
+    deadlines.CLOSE_TIMEOUT_S = 600.0  # The kernel timer would otherwise kill the daemons.
 
 
 def mark_attempts_before_their_signal(log_line):

@@ -7,6 +7,12 @@ apply before the event does, so an agent that was stopped cannot act on an expir
 import math
 from collections.abc import Hashable, Iterable
 
+from nodelease.agent.deadlines import (
+    EXIT_PROGRESS_TIMEOUT_S,
+    PENDING_EXIT_DELAY_S,
+    SLOW_LOG_THRESHOLD_S,
+    STALL_TOLERANCE_S,
+)
 from nodelease.agent.effects import (
     RANK_ATTEMPT_ID,
     CheckLeasePermit,
@@ -23,11 +29,9 @@ from nodelease.agent.effects import (
 )
 from nodelease.agent.outcome_delivery import OutcomeDelivery
 from nodelease.agent.ownership import (
-    EXIT_PROGRESS_TIMEOUT_S,
-    PENDING_EXIT_DELAY_S,
-    SLOW_LOG_THRESHOLD_S,
-    STALL_TOLERANCE_S,
+    GrantState,
     Ownership,
+    ProcessPhase,
 )
 from nodelease.config import Timeouts
 from nodelease.protocol.attempts import (
@@ -63,7 +67,7 @@ from nodelease.protocol.node import (
 )
 
 REPORT_DELAY_FRACTION = 1 / 3  # Of `substitution_timeout_s`.
-STALLED_INIT_DETAIL = "the init was stalled at the end of the walltime"
+STALLED_SUPERVISOR_DETAIL = "the supervisor was stalled at the end of the walltime"
 PARTIAL_START_DETAIL = "only some of the node's ranks could start in time"
 
 PilotCommand = Attach | Launch | Cancel | RenewLease | ConfirmOutcomes
@@ -106,7 +110,7 @@ class Fence:
         if ownership is None or ownership.is_revoked_and_empty:
             return "clean" if not self._needs_hooks else "faulty" if self._hook_error else "draining"
         if ownership.is_revoked:
-            return "faulty" if ownership.is_faulty else "draining"
+            return "faulty" if ownership.phase is ProcessPhase.STUCK else "draining"
         return "owned" if ownership.is_active else "ended"
 
     @property
@@ -153,14 +157,14 @@ class Fence:
         """Return the time of the next `handle_timer`."""
         times_s = [self._report_at_s, self._delivery.slow_save_check_at_s]
         ownership = self._get_live_ownership()
-        if ownership is not None and ownership.close_kind is None:
+        if ownership is not None and ownership.is_open:
             times_s += (ownership.lease_until_s, ownership.end_at_s, ownership.kill_at_s)
             times_s += (ownership.postponement_at_s, ownership.permit_check_at_s)
             if self._suspended_at_s is None:
                 times_s += (attempt.time_out_at_s for attempt in ownership.running.values())
-            if not ownership.is_signalled:
+            if ownership.phase is ProcessPhase.RUNNING:
                 times_s.append(ownership.signal_at_s)
-        elif ownership is not None and ownership.is_revoked and not ownership.is_faulty:
+        elif ownership is not None and ownership.is_revoked and ownership.phase is ProcessPhase.CLOSING:
             times_s.append(ownership.faulty_at_s)
         return min(times_s)
 
@@ -204,7 +208,7 @@ class Fence:
 
     def handle_lease_permit(self, check: CheckLeasePermit, now_s: float) -> list[Effect]:
         self._apply_deadlines(now_s)
-        if (ownership := self._get_pilot_ownership(check.epoch)) is not None and ownership.close_kind is None:
+        if (ownership := self._get_pilot_ownership(check.epoch)) is not None and ownership.is_open:
             ownership.extend_lease(check.requested_at_s)
         return self._finish_step(now_s)
 
@@ -224,7 +228,7 @@ class Fence:
             if not is_started:
                 ownership.running.clear()
                 self._end_grant(ownership, "start_missed", now_s)
-                ownership.end_reason = "start_missed"  # Also if the walltime has ended first.
+                ownership.end_grant("start_missed")  # Also if the walltime has ended first.
             elif is_partial:
                 ownership.detail = PARTIAL_START_DETAIL
                 self._end_grant(ownership, "containment_lost", now_s)
@@ -319,9 +323,9 @@ class Fence:
 
     def handle_exit_progress(self, estimate_s: float | None, now_s: float) -> list[Effect]:
         """The killed processes are still exiting, and may need another `estimate_s`."""
-        if (ownership := self._get_live_ownership()) is not None and ownership.close_kind is not None:
-            if ownership.is_faulty:
-                ownership.is_faulty, ownership.detail = False, ""
+        if (ownership := self._get_live_ownership()) is not None and not ownership.is_open:
+            if ownership.phase is ProcessPhase.STUCK:
+                ownership.phase, ownership.detail = ProcessPhase.CLOSING, ""
                 self._request_report()
             ownership.exit_progress_at_s = now_s
             ownership.expected_empty_at_s = -math.inf if estimate_s is None else now_s + estimate_s
@@ -342,14 +346,14 @@ class Fence:
             ownership.detail = detail
             self._end_grant(ownership, "containment_lost", now_s)
             if self._is_timeout_unproven(ownership):
-                ownership.end_reason, ownership.detail = "containment_lost", STALLED_INIT_DETAIL
-            ownership.is_empty = True
+                ownership.end_reason, ownership.detail = "containment_lost", STALLED_SUPERVISOR_DETAIL
+            ownership.phase = ProcessPhase.EMPTY
             outcomes = [
                 create_uncollected_outcome(
                     ownership.grant.queue_id,
                     attempt_id,
                     ownership.grant.epoch,
-                    attempt.kill_kind or ownership.close_kind or "lost",
+                    attempt.kill_kind or ownership.close_kind,
                     max(0.0, min(now_s, self._kernel_kill_at_s) - attempt.started_at_s),
                 )
                 for attempt_id, attempt in ownership.running.items()
@@ -387,7 +391,8 @@ class Fence:
 
     def _get_live_ownership(self) -> Ownership | None:
         """Return the ownership that may still have processes."""
-        return None if self._ownership is None or self._ownership.is_empty else self._ownership
+        ownership = self._ownership
+        return None if ownership is None or ownership.phase is ProcessPhase.EMPTY else ownership
 
     def _get_current_ownership(self, epoch: int) -> Ownership | None:
         ownership = self._ownership
@@ -396,7 +401,7 @@ class Fence:
     def _get_pilot_ownership(self, epoch: int) -> Ownership | None:
         """Return the ownership of `epoch` if it is current, or revoked and within its notice period."""
         ownership = self._get_live_ownership()
-        if ownership is not None and ownership.grant.epoch == epoch and ownership.close_kind is None:
+        if ownership is not None and ownership.grant.epoch == epoch and ownership.is_open:
             return ownership
         return self._get_current_ownership(epoch)
 
@@ -407,8 +412,8 @@ class Fence:
             if grant.version > ownership.version:
                 # Each `end_by_s` is a lower bound; one from a delayed clock reading must not shorten a loan.
                 ownership.version, ownership.end_by_s = grant.version, max(ownership.end_by_s, grant.end_by_s)
-                # An extension ends the notice period.
-                ownership.is_signalled &= now_s >= ownership.signal_at_s
+                if now_s < ownership.signal_at_s:  # An extension has ended the notice period.
+                    ownership.reset_notice()
                 ownership.raise_incarnation(grant.incarnation)
             return
         if grant.epoch <= self.epoch or self.state != "clean" or self._is_shutting_down:
@@ -423,7 +428,8 @@ class Fence:
         if rank is not None and not is_late:
             ownership.apply_start_delay(rank, now_s)
         if (expiry_reason := ownership.get_expiry_reason(now_s)) is not None or is_late:
-            ownership.end_reason, ownership.is_empty = "start_missed" if rank else expiry_reason, True
+            ownership.end_grant("start_missed" if rank or expiry_reason is None else expiry_reason)
+            ownership.phase = ProcessPhase.EMPTY
             return
         if self._has_hooks:
             self._needs_hooks, self._pending_hooks = True, RunHooks(grant.owner, grant.user)
@@ -442,7 +448,7 @@ class Fence:
             return
         self.epoch = revoke.epoch
         if (ownership := self._ownership) is not None:
-            ownership.is_revoked = True
+            ownership.state = GrantState.REVOKED
             ownership.kill_at_s = min(ownership.kill_at_s, max(revoke.kill_at_s, now_s))
             ownership.apply_revoke_signal(revoke)
 
@@ -462,7 +468,9 @@ class Fence:
         unsaved = self._delivery.list_unsaved_attempts(epoch)
         answer = Attached(epoch, self._boot_id, now_s, "draining" if unsaved else "ended", unsaved, outcomes)
         if (ownership := self._get_live_ownership()) is not None and ownership.grant.epoch == epoch:
-            answer.state = "active" if ownership.is_active and not ownership.is_signalled else "draining"
+            answer.state = (
+                "active" if ownership.is_active and ownership.phase is ProcessPhase.RUNNING else "draining"
+            )
             answer.running += [(key, attempt.started_at_s) for key, attempt in ownership.running.items()]
         if answer.state != "ended":
             self._delivery.subscribe_to_end(peer, epoch)
@@ -498,7 +506,7 @@ class Fence:
         elif command.attempt_id not in ownership.running and not self._delivery.has_outcome(
             ownership.grant.queue_id, ownership.grant.epoch, command.attempt_id
         ):
-            if ownership.is_signalled:
+            if ownership.phase is ProcessPhase.SIGNALLED:
                 return "ended"
             if (effect := ownership.start_attempt(command, now_s)) is None:
                 return "resources"
@@ -531,9 +539,9 @@ class Fence:
         ownership = self._get_live_ownership()
         if ownership is None:
             return
-        if ownership.close_kind is not None:
+        if not ownership.is_open:
             if self.state == "draining" and now_s >= ownership.faulty_at_s:
-                ownership.is_faulty = True
+                ownership.phase = ProcessPhase.STUCK
                 ownership.detail = f"killed processes have made no progress for {EXIT_PROGRESS_TIMEOUT_S:g} s"
                 self._request_report()
         elif (reason := ownership.get_expiry_reason(now_s)) is not None:
@@ -547,20 +555,20 @@ class Fence:
             for attempt_id, attempt in ownership.running.items():
                 if now_s >= attempt.time_out_at_s and self._suspended_at_s is None:
                     self._kill_attempt(ownership, attempt_id, "timed_out")
-            if now_s >= ownership.signal_at_s and not ownership.is_signalled:
-                ownership.is_signalled = True
+            if now_s >= ownership.signal_at_s and ownership.phase is ProcessPhase.RUNNING:
+                ownership.phase = ProcessPhase.SIGNALLED
                 self._effects.append(ownership.create_notice())
 
     def _end_grant(self, ownership: Ownership, reason: EndReason, now_s: float) -> None:
         if ownership.is_active:
-            ownership.end_reason = reason
+            ownership.end_grant(reason)
             self._request_report()
         is_reclaimed = ownership.is_revoked or reason == "end_time"
         self._close_containment(ownership, "reclaimed" if is_reclaimed else "lost", now_s)
 
     def _close_containment(self, ownership: Ownership, kind: OutcomeKind, now_s: float) -> None:
-        if ownership.close_kind is None:
-            ownership.close_kind, ownership.kill_at_s = kind, now_s
+        if ownership.is_open:
+            ownership.phase, ownership.close_kind, ownership.kill_at_s = ProcessPhase.CLOSING, kind, now_s
             self._effects.append(CloseContainment(kind))
 
     def _reject(
@@ -579,10 +587,10 @@ class Fence:
         ownership = self._get_live_ownership()
         if ownership is not None and ownership.kernel_kill_at_s != self._kernel_kill_at_s:
             is_postponed = ownership.kernel_kill_at_s > self._kernel_kill_at_s
-            if ownership.close_kind is None or not is_postponed:
+            if ownership.is_open or not is_postponed:
                 self._kernel_kill_at_s = ownership.kernel_kill_at_s
                 self._effects.append(SetKillTimer(self._kernel_kill_at_s))
-        if ownership is not None and ownership.close_kind is None and now_s >= ownership.permit_check_at_s:
+        if ownership is not None and ownership.is_open and now_s >= ownership.permit_check_at_s:
             ownership.permit_checked_at_s = now_s
             self._effects.append(CheckLeasePermit(ownership.grant.queue_id, ownership.grant.epoch, now_s))
         if self._pending_hooks is not None and (
@@ -606,7 +614,10 @@ class Fence:
         if self._ownership is not None:
             self._ownership.complete_report(report, now_s)
             if report.end_reason is not None and self._is_timeout_unproven(self._ownership):
-                report.end_reason, report.detail = "containment_lost", STALLED_INIT_DETAIL  # Not empty yet.
+                report.end_reason, report.detail = (
+                    "containment_lost",
+                    STALLED_SUPERVISOR_DETAIL,
+                )  # Not empty yet.
             if self._ownership.is_revoked and self._ownership.log_sync_count:
                 self._log_ownerships = [
                     each

@@ -7,11 +7,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from nodelease import linux
+from nodelease.agent.deadlines import HOLDER_EXIT_TIMEOUT_S
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import Holder, Revoke
 
-CONFIRMATION_TIMEOUT_S = 5.0  # The spool ends with the job, so a stopping agent waits for its pilots.
-EXIT_TIMEOUT_S = 7.0  # From the leave time until the kernel kills the agent, and with it every task.
 HOLDER_DIRECTORY_NAME = "holders"  # In `output_directory`: the log and the former owner of each node.
 NOTICE_SIGNAL = signal.SIGUSR1
 _POLL_INTERVAL_S = 0.02
@@ -39,7 +38,7 @@ class HolderExit:
 
     def advance_leave_time(self, leave_at_s: float) -> None:
         self.leave_at_s = min(self.leave_at_s, leave_at_s)
-        self._kill_timer.set_deadline(self.leave_at_s + EXIT_TIMEOUT_S)
+        self._kill_timer.set_deadline(self.leave_at_s + HOLDER_EXIT_TIMEOUT_S)
         self._has_changed.set()
 
     def handle_notice(self) -> None:

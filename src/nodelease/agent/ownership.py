@@ -4,9 +4,16 @@ import hmac
 import math
 import os
 from dataclasses import dataclass
+from enum import Enum, auto
 
 from msgspec.structs import replace
 
+from nodelease.agent.deadlines import (
+    CLOSE_TIMEOUT_S,
+    EXIT_PROGRESS_TIMEOUT_S,
+    MAX_CLOSE_EXTENSION_S,
+    ORDERLY_END_LEAD_S,
+)
 from nodelease.agent.effects import (
     PENDING_COPY_ERROR,
     RANK_ATTEMPT_ID,
@@ -29,26 +36,30 @@ from nodelease.protocol.node import (
 from nodelease.protocol.packed_lists import unpack_host_list
 from nodelease.result_directories import WRAPPER_ARGUMENT_COUNT, get_attempt_directory
 
-# The agent closes the containment this long before the kernel timer would, so that output is collected.
-ORDERLY_END_LEAD_S = 0.1
-# Unless the init runs within this time before the kernel timer, the command may have exited in time.
-STALL_TOLERANCE_S = 1.0
-# A containment that was asked to close is destroyed after this long, unless its init is starved.
-CLOSE_TIMEOUT_S = 2.0
-MAX_CLOSE_EXTENSION_COUNT = 14  # A starved init gets `CLOSE_TIMEOUT_S` again at most this often.
-MAX_CLOSE_EXTENSION_S = MAX_CLOSE_EXTENSION_COUNT * CLOSE_TIMEOUT_S
-EXIT_PROGRESS_TIMEOUT_S = 60.0  # A revoked node whose killed processes make no progress this long is faulty.
-# What a handoff does not need waits for the start of the next owner's command, but at most this long.
-MAX_DEFERRAL_S = 0.5
-# After this time, the sync of a rank's log delays neither the end of its grant nor a restarted agent.
-SLOW_LOG_THRESHOLD_S = 2.0
-PENDING_EXIT_DELAY_S = 0.25  # After this time, that sync no longer keeps the node from its next owner.
 MAX_CHARGED_START_DELAY_S = 1.0  # A longer delay of a Grant does not count toward its command's walltime.
 # Covers the rounding of the estimate, and an exit without the agent's parallel release, which is slower.
 TEARDOWN_MARGIN_FACTOR = 4.0
 PERMIT_CHECK_FRACTION = 0.4  # Of `node_lease_s`. More remains of a lease that the leader or the pilot renews.
 PERMIT_RETRY_FRACTION = 0.1
 MAX_NODE_LIST_LENGTH = 131_000  # execve fails if one variable exceeds 128 KiB.
+
+
+class GrantState(Enum):
+    """Whether the owner may start processes. It only moves down this list."""
+
+    ACTIVE = auto()
+    ENDED = auto()  # The node has ended the grant by itself, for `end_reason`.
+    REVOKED = auto()
+
+
+class ProcessPhase(Enum):
+    """How far the end of the owner's processes has come."""
+
+    RUNNING = auto()
+    SIGNALLED = auto()  # They have had a notice. An extension, or a run's first Revoke, returns to RUNNING.
+    CLOSING = auto()  # The containment has been asked to kill them.
+    STUCK = auto()  # After a Revoke, their exit has made no progress. Any progress returns to CLOSING.
+    EMPTY = auto()  # Every process is proven dead, and none can start.
 
 
 @dataclass(slots=True)
@@ -65,6 +76,7 @@ class RunningAttempt:
 class Ownership:
     def __init__(self, grant: Grant, node_name: str, node: NodeDescription, return_margin_s: float) -> None:
         self.grant = grant
+        self.state, self.phase = GrantState.ACTIVE, ProcessPhase.RUNNING
         self.version = grant.version
         self.end_by_s = grant.end_by_s
         self.lease_until_s = math.inf if grant.lease_until_s is None else grant.lease_until_s
@@ -82,14 +94,10 @@ class Ownership:
         self.output_error = ""
         self.end_reason: EndReason | None = None
         self.detail = ""
-        self.is_revoked = False
         self.revoke_signal_at_s = math.inf
         self.signal_number = grant.signal_number
-        self.is_signalled = False
         self.kill_at_s = math.inf
-        self.close_kind: OutcomeKind | None = None  # Set once the containment is asked to close.
-        self.is_empty = False  # Every process is proven dead, and none can start.
-        self.is_faulty = False
+        self.close_kind: OutcomeKind = "lost"  # Of the attempts that the close ends.
         self.exit_progress_at_s = -math.inf  # When its killed processes were last seen to make progress.
         self.expected_empty_at_s = -math.inf  # A time in the past means that it is unknown.
         self.log_sync_count = 0  # While it is positive, the report of the command's end is delayed.
@@ -103,17 +111,26 @@ class Ownership:
 
     @property
     def is_active(self) -> bool:
-        return not self.is_revoked and self.end_reason is None
+        return self.state is GrantState.ACTIVE
+
+    @property
+    def is_revoked(self) -> bool:
+        return self.state is GrantState.REVOKED
+
+    @property
+    def is_open(self) -> bool:
+        """Whether its processes may still run."""
+        return self.phase is ProcessPhase.RUNNING or self.phase is ProcessPhase.SIGNALLED
 
     @property
     def is_revoked_and_empty(self) -> bool:
-        return self.is_revoked and self.is_empty
+        return self.is_revoked and self.phase is ProcessPhase.EMPTY
 
     @property
     def is_in_transition(self) -> bool:
         """Whether its processes are being signalled for a Revoke, or its command is being started."""
         if self.is_revoked:
-            return self.close_kind is not None or self.is_signalled
+            return self.phase is not ProcessPhase.RUNNING
         return self.grant.rank_command is not None and not self.is_started
 
     @property
@@ -166,6 +183,16 @@ class Ownership:
             self.permit_checked_at_s + PERMIT_RETRY_FRACTION * timeouts.node_lease_s,
         )
 
+    def end_grant(self, reason: EndReason) -> None:
+        self.end_reason = reason
+        if self.is_active:
+            self.state = GrantState.ENDED
+
+    def reset_notice(self) -> None:
+        """The next notice is sent even if the processes have had one."""
+        if self.phase is ProcessPhase.SIGNALLED:
+            self.phase = ProcessPhase.RUNNING
+
     def renew_lease(self, lease_until_s: float) -> None:
         self._renewed_until_s = max(self._renewed_until_s, lease_until_s)
         self.lease_until_s = max(self.lease_until_s, lease_until_s)
@@ -177,7 +204,7 @@ class Ownership:
 
     def record_teardown_estimate(self, teardown_s: float) -> None:
         """End a loan earlier if its processes may need more than `return_margin_s` to free their memory."""
-        if teardown_s and self.grant.is_loan and not self.is_signalled and self.close_kind is None:
+        if teardown_s and self.grant.is_loan and self.phase is ProcessPhase.RUNNING:
             self._end_margin_s = max(self._end_margin_s, TEARDOWN_MARGIN_FACTOR * teardown_s)
 
     def get_expiry_reason(self, now_s: float) -> EndReason | None:
@@ -192,7 +219,7 @@ class Ownership:
         report.output_error, report.start_delay_s = self.output_error, self.start_delay_s
         report.command_epoch = self.grant.epoch
         report.is_interrupted, report.kill_reason = self.is_interrupted, self.kill_reason
-        if not self.is_empty and now_s <= self.expected_empty_at_s:
+        if self.phase is not ProcessPhase.EMPTY and now_s <= self.expected_empty_at_s:
             report.exit_estimate_s = self.expected_empty_at_s - now_s
         if not self.is_revoked:
             report.version, report.end_reason = self.version, self.end_reason
@@ -305,7 +332,8 @@ class Ownership:
         is_first_for_run = not self.grant.queue_id and self.revoke_signal_at_s == math.inf
         if revoke.signal_at_s < min(revoke.kill_at_s, math.inf if is_first_for_run else self.signal_at_s):
             self.revoke_signal_at_s, self.signal_number = revoke.signal_at_s, revoke.signal_number
-            self.is_signalled &= not is_first_for_run
+            if is_first_for_run:
+                self.reset_notice()
 
     def apply_start_delay(self, rank: RankCommand, now_s: float) -> None:
         """Give a command that starts at `now_s` its whole walltime, if its Grant or its spawn is late."""

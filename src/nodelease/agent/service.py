@@ -30,6 +30,13 @@ from nodelease.agent.containment.exit_monitor import ExitMonitor, read_anonymous
 from nodelease.agent.containment.handle import Containment
 from nodelease.agent.containment.pool import ContainmentPool
 from nodelease.agent.containment.settings import ContainmentSettings
+from nodelease.agent.deadlines import (
+    COMMAND_START_DELAY_S,
+    CONFIRMATION_TIMEOUT_S,
+    MAX_DEFERRAL_S,
+    SLOW_LOG_THRESHOLD_S,
+    STALL_TOLERANCE_S,
+)
 from nodelease.agent.deferral import Deferral
 from nodelease.agent.effects import (
     CheckLeasePermit,
@@ -48,14 +55,13 @@ from nodelease.agent.effects import (
 from nodelease.agent.fence import Fence
 from nodelease.agent.former_owner import FormerOwnerFile
 from nodelease.agent.health import HealthMonitor
-from nodelease.agent.holder_exit import CONFIRMATION_TIMEOUT_S, NOTICE_SIGNAL, HolderExit, poll_until
+from nodelease.agent.holder_exit import NOTICE_SIGNAL, HolderExit, poll_until
 from nodelease.agent.hooks import HookRunner
 from nodelease.agent.launcher import Launcher, LaunchListeners
 from nodelease.agent.lease_permits import PermitChecker
 from nodelease.agent.logins import LoginGuard
 from nodelease.agent.output.saver import COPY_TIMEOUT_S, OutputSaver
 from nodelease.agent.output.staging import UnsavedFiles
-from nodelease.agent.ownership import MAX_DEFERRAL_S, SLOW_LOG_THRESHOLD_S, STALL_TOLERANCE_S
 from nodelease.agent.program_queries import ProgramQueries
 from nodelease.agent.rank_spool import RankSpool
 from nodelease.agent.sentinel import Sentinel, is_killed_by_others
@@ -74,8 +80,6 @@ from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, Pro
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.leader_link import LeaderLink
 
-# The next spare and the deferred work wait this long for the start of a Grant's first commands.
-COMMAND_START_DELAY_S = 0.25
 _TIMER_RESOLUTION_S = 0.001
 # The first two samples of a slow exit precede the report that answers the Revoke.
 _FIRST_EXIT_SAMPLE_INTERVAL_S = 0.1

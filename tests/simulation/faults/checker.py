@@ -3,7 +3,7 @@
 import math
 from collections import Counter, defaultdict
 
-from nodelease.agent.ownership import ORDERLY_END_LEAD_S
+from nodelease.agent.deadlines import ORDERLY_END_LEAD_S
 from nodelease.config import Timeouts
 from nodelease.pilot.queue.records import Ended, Record, Withdrawn
 from nodelease.protocol.clock import MAX_CLOCK_DRIFT

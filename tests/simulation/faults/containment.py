@@ -8,6 +8,7 @@ from collections.abc import Callable
 from functools import partial
 
 from nodelease.agent.containment.channel import AttemptEnded, CheckExits, RankStarted
+from nodelease.agent.deadlines import CLOSE_TIMEOUT_S
 from nodelease.agent.effects import (
     CloseContainment,
     KillAttempt,
@@ -15,7 +16,6 @@ from nodelease.agent.effects import (
     SignalProcesses,
     StartProcess,
 )
-from nodelease.agent.ownership import CLOSE_TIMEOUT_S
 from nodelease.launch.environment import TOKEN_VARIABLE
 from nodelease.protocol.attempts import AttemptId, Outcome, OutcomeKind
 from nodelease.protocol.message import Command

@@ -10,9 +10,8 @@ import os
 import signal
 from collections.abc import Iterator
 
-from nodelease.agent.containment.event_loop import CLOSE_BATCH_S
 from nodelease.agent.containment.process_table import read_cpu_time_s, read_thread_states
-from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_CLOSE_EXTENSION_COUNT
+from nodelease.agent.deadlines import CLOSE_BATCH_S, CLOSE_TIMEOUT_S, MAX_CLOSE_EXTENSION_COUNT
 from nodelease.agent.teardown.child import open_tagged_process
 from nodelease.launch.leftovers import is_exiting
 from nodelease.linux import get_status_field, iterate_descendants, read_proc_file, signal_pidfd

@@ -32,6 +32,7 @@ from nodelease.agent.containment.reaper import Reaper
 from nodelease.agent.containment.shared_state import SharedState
 from nodelease.agent.containment.spawner import Spawner
 from nodelease.agent.containment.starter import Starter
+from nodelease.agent.deadlines import CLOSE_BATCH_S, NOTICE_BATCH_S
 from nodelease.agent.descriptor_limit import require_free_descriptors
 from nodelease.agent.effects import (
     CloseContainment,
@@ -44,9 +45,6 @@ from nodelease.agent.effects import (
 from nodelease.protocol.attempts import OutcomeKind, OutputChunk
 from nodelease.protocol.clock import read_clock_s
 
-# The outcomes of a close are sent together, unless a process takes longer than this to die.
-CLOSE_BATCH_S = 0.25
-NOTICE_BATCH_S = 0.1  # The same for the notice of a Revoke.
 _MAX_POLL_TIMEOUT_S = 3600.0
 
 

@@ -18,6 +18,7 @@ from nodelease.agent.containment.close_timeout import iterate_commands, iterate_
 from nodelease.agent.containment.process_table import read_child_faults, read_cpu_time_s, read_thread_states
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.containment.supervisor_handle import SupervisorHandle
+from nodelease.agent.deadlines import CLOSE_TIMEOUT_S, MAX_CLOSE_EXTENSION_COUNT
 from nodelease.agent.effects import (
     CloseContainment,
     KillAttempt,
@@ -25,7 +26,6 @@ from nodelease.agent.effects import (
     SignalProcesses,
     StartProcess,
 )
-from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_CLOSE_EXTENSION_COUNT
 from nodelease.agent.teardown.manager import TeardownManager
 
 

@@ -13,11 +13,15 @@ from collections.abc import Iterator
 from nodelease import linux
 from nodelease.agent.containment.close_timeout import is_asleep, iterate_extensions, stop_commands
 from nodelease.agent.containment.process_table import read_cpu_time_s, send_signal
-from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_CLOSE_EXTENSION_S, ORDERLY_END_LEAD_S
+from nodelease.agent.deadlines import (
+    CLOSE_TIMEOUT_S,
+    KEEPER_POLL_INTERVAL_S,
+    MAX_CLOSE_EXTENSION_S,
+    ORDERLY_END_LEAD_S,
+    RESUME_LEAD_S,
+)
 from nodelease.protocol.clock import read_clock_s
 
-RESUME_LEAD_S = 1.5  # From this long before its deadline, a stopped init is resumed.
-_POLL_INTERVAL_S = ORDERLY_END_LEAD_S / 4
 _MAX_POLL_TIMEOUT_S = 3600.0
 
 
@@ -26,7 +30,7 @@ class KillTimers:
         self._daemon_tag = daemon_tag
         self._kill_timer = linux.KillTimer()
         # The keeper may be stopped together with the agent and the init.
-        self._resume_timer = linux.KillTimer(signal.SIGCONT, _POLL_INTERVAL_S)
+        self._resume_timer = linux.KillTimer(signal.SIGCONT, KEEPER_POLL_INTERVAL_S)
         self.set_deadlines(math.inf, math.inf)
 
     def set_deadlines(self, kill_at_s: float, extension_end_s: float) -> None:
@@ -58,7 +62,7 @@ class KillTimers:
 
     def _get_timeout_s(self) -> float:
         timeout_s = self._kill_at_s - RESUME_LEAD_S - read_clock_s()
-        return min(max(timeout_s, _POLL_INTERVAL_S), _MAX_POLL_TIMEOUT_S)
+        return min(max(timeout_s, KEEPER_POLL_INTERVAL_S), _MAX_POLL_TIMEOUT_S)
 
     def _postpone_kill(self, supervisor_pid: int, now_s: float) -> None:
         if now_s >= self._kill_at_s - ORDERLY_END_LEAD_S and not is_asleep(supervisor_pid):

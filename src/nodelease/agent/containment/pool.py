@@ -7,8 +7,8 @@ from nodelease.agent.containment.channel import LookUpAccount, SupervisorToAgent
 from nodelease.agent.containment.handle import Containment
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.containment.supervisor_handle import SupervisorHandle
+from nodelease.agent.deadlines import CLOSE_TIMEOUT_S, MAX_DEFERRAL_S
 from nodelease.agent.holder_exit import poll_until
-from nodelease.agent.ownership import CLOSE_TIMEOUT_S, MAX_DEFERRAL_S
 
 _RETRY_INTERVAL_S = 1.0
 

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from nodelease.agent.account import FileOwner
+from nodelease.agent.deadlines import RANK_LOG_TIMEOUT_S
 from nodelease.agent.effects import PENDING_COPY_ERROR
 from nodelease.agent.output.copier import CopierReply, FollowStream, ReadStream, SyncDirectory, SyncStream
 from nodelease.agent.output.copier_handle import CopierHandle
@@ -18,8 +19,6 @@ from nodelease.agent.output.staging import CopyJob, StagingDirectory, UnsavedFil
 from nodelease.protocol.attempts import Outcome, Output
 
 COPY_TIMEOUT_S = 2.0  # The outcome of a killed attempt waits at most this long for its output.
-# The exit code of a rank waits at most this long for its log, which is then recorded as incomplete.
-RANK_LOG_TIMEOUT_S = 10.0
 
 _Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)

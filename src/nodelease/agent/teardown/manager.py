@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from nodelease.agent.containment.channel import AgentToSupervisor, SupervisorToAgent
+from nodelease.agent.deadlines import MAX_SIGNAL_DELAY_S
 from nodelease.agent.effects import CloseContainment, OpenContainment, SignalProcesses
 from nodelease.agent.teardown.child import Child, open_tagged_process
 from nodelease.agent.teardown.huge_pages import collapse_memory, is_collapse_allowed
@@ -30,7 +31,6 @@ from nodelease.linux import iterate_descendants, list_children
 from nodelease.protocol.clock import read_clock_s
 
 SAMPLE_INTERVAL_S = 1.0
-MAX_SIGNAL_DELAY_S = 0.05  # Less than `ORDERLY_END_LEAD_S`.
 MIN_RELEASE_BYTES = 2**29  # For less, the fork of a tracer costs more than its threads gain.
 
 _CORES_PER_COLLAPSE = 8

@@ -15,7 +15,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from nodelease.agent.holder_exit import EXIT_TIMEOUT_S, HolderOptions
+from nodelease.agent.deadlines import HOLDER_EXIT_TIMEOUT_S
+from nodelease.agent.holder_exit import HolderOptions
 from nodelease.agent.main import AgentOptions, run_agent
 from nodelease.config import load_site_config
 from nodelease.integrations.slurm.allocation import JOB_STATE_COMMAND, SlurmAllocation
@@ -30,7 +31,9 @@ from nodelease.protocol.errors import InvalidInputError, NodeleaseError, Unavail
 from nodelease.protocol.node import Holder
 from nodelease.protocol.pool import NodeType
 
-END_MARGIN_S = EXIT_TIMEOUT_S + 3.0  # From the leave time until the job's limit, or the end of its grace.
+END_MARGIN_S = (
+    HOLDER_EXIT_TIMEOUT_S + 3.0
+)  # From the leave time until the job's limit, or the end of its grace.
 RETRY_INTERVAL_S = 5.0
 
 
