@@ -6,11 +6,11 @@ import stat
 
 import pytest
 
-from nodelease.agent.containment.attempt_directory import prepare_attempt
 from nodelease.protocol.attempts import ResultTarget
 from nodelease.protocol.inheritance import Inheritance
 from nodelease.protocol.message import Command
-from nodelease.result_directories import STAGING_VARIABLE, wrap_command
+from nodelease.results.attempt_directory import prepare_attempt
+from nodelease.results.directories import STAGING_VARIABLE, wrap_command
 from tests.agent.harness import open_site
 
 

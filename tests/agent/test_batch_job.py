@@ -16,7 +16,7 @@ from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_sy
 HOLDER_SCRIPT = """
 import sys
 from pathlib import Path
-from nodelease.agent.holder_exit import HolderOptions
+from nodelease.agent.site.holder_exit import HolderOptions
 from nodelease.agent.main import AgentOptions, run_agent
 from nodelease.config import load_site_config
 from nodelease.protocol.clock import read_clock_s
@@ -80,9 +80,8 @@ def test_sigkill_that_reaches_a_task_before_the_sentinel_is_no_result(is_sentine
             pilot.launch(2, "true")
         assert (await pilot.receive_outcome(1)).kind == ("reclaimed" if is_sentinel_killed else "exited")
 
-    prelude = (
-        f"from nodelease.agent import sentinel\nsentinel.KILLED_OUTCOME_DELAY_S = {600 * is_sentinel_killed}"
-    )
+    delay_s = 600 * is_sentinel_killed
+    prelude = f"from nodelease.agent.site import sentinel\nsentinel.KILLED_OUTCOME_DELAY_S = {delay_s}"
     run_with_task(check_outcome, "touch ready; kill -KILL $$", prelude=prelude)
 
 
@@ -106,7 +105,7 @@ def test_sigkill_of_a_task_and_its_init_is_no_result():
                 os.kill(supervisor_pid, signal.SIGKILL)
         assert (await pilot.receive_outcome(1)).kind == "lost"
 
-    prelude = "from nodelease.agent import sentinel\nsentinel.KILLED_OUTCOME_DELAY_S = 600"
+    prelude = "from nodelease.agent.site import sentinel\nsentinel.KILLED_OUTCOME_DELAY_S = 600"
     run_with_task(check_outcome, "touch ready; kill -KILL $$", prelude=prelude)
 
 

@@ -17,7 +17,8 @@ from tests.agent.test_containment import LOCK, is_alive
 SCRIPT = LOCK.format("task") + "trap : TERM; touch ready; while :; do sleep 0.1; done"
 # The init stays runnable in its notice, and never reads the close.
 BUSY_INIT_SCRIPT = """
-from nodelease.agent.containment import close_timeout, notice
+from nodelease.agent.containment import close_timeout
+from nodelease.agent.supervisor import notice
 close_timeout._MAX_KILL_CPU_TIME_S = {max_cpu_time_s}
 def spin_forever(*arguments):
     while True:

@@ -16,9 +16,9 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from nodelease.agent.containment.output import MAX_INLINE_BYTES
 from nodelease.agent.deadlines import CLOSE_TIMEOUT_S, ORDERLY_END_LEAD_S
 from nodelease.agent.spool import Spool
+from nodelease.agent.supervisor.output import MAX_INLINE_BYTES
 from nodelease.config import Timeouts
 from nodelease.linux import open_pidfd, signal_pidfd
 from nodelease.protocol.attempts import (

@@ -3,8 +3,8 @@ import subprocess
 
 import pytest
 
-from nodelease.agent.containment import exit_monitor
-from nodelease.agent.containment.exit_monitor import ExitMonitor, ExitProgress
+from nodelease.agent.handles import exit_monitor
+from nodelease.agent.handles.exit_monitor import ExitMonitor, ExitProgress
 
 
 @pytest.mark.parametrize(

@@ -9,7 +9,6 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from nodelease.agent.containment.channel import CheckExits
-from nodelease.agent.containment.exit_monitor import ExitProgress
 from nodelease.agent.effects import (
     RANK_ATTEMPT_ID,
     CloseContainment,
@@ -24,6 +23,7 @@ from nodelease.agent.effects import (
     StartProcess,
 )
 from nodelease.agent.fence import Fence, PilotCommand
+from nodelease.agent.handles.exit_monitor import ExitProgress
 from nodelease.config import Timeouts
 from nodelease.protocol.attempts import (
     Attach,
@@ -421,7 +421,7 @@ def test_fence_imports_no_containment_and_agent_no_heavy_library():
     script = """
 import sys
 import nodelease.agent.fence
-assert not {"ctypes", "nodelease.agent.containment.handle", "nodelease.transport"} & set(sys.modules)
+assert not {"ctypes", "nodelease.agent.handles.handle", "nodelease.transport"} & set(sys.modules)
 import nodelease.agent.main
 assert not {"aiohttp", "cryptography", "grpc", "rich", "typer"} & set(sys.modules)
 import nodelease.cli.agent_process

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from nodelease.agent.gpus import select_gpu_devices
+from nodelease.agent.site.gpus import select_gpu_devices
 from nodelease.protocol.errors import InvalidInputError
 from tests.agent.harness import open_patched_site
 from tests.launch.test_agent import run_ranks

@@ -9,7 +9,7 @@ import pytest
 from nodelease import Client
 from nodelease.agent.effects import OpenContainment, RunHooks, SendReport
 from nodelease.agent.fence import Fence
-from nodelease.agent.hooks import HookRunner
+from nodelease.agent.site.hooks import HookRunner
 from nodelease.config import Hook, Timeouts
 from nodelease.protocol.node import Grant, NodeDescription, Revoke
 from nodelease.verify.waiting import start_thread, wait_until

@@ -91,7 +91,8 @@ UNFINISHED_READER_CASES = {
 # Before Linux 5.17, /proc shows exit status 0 until a killed process has ended.
 LATE_EXIT_STATUS_SCRIPT = """
 import time
-from nodelease.agent.containment import process_table, reaper
+from nodelease.agent.containment import process_table
+from nodelease.agent.supervisor import reaper
 def may_succeed(proc_pid):
     while not process_table.has_ended(proc_pid):  # /proc hides a signal during its delivery.
         time.sleep(0.01)
@@ -227,7 +228,7 @@ def test_leftovers_hold_no_slot_and_outlive_the_time_limit():
     # The limits expire in this order when task 2 has started, however slow the host is.
     prologue = """
 import pathlib, sys
-from nodelease.agent.containment.attempt import Attempt
+from nodelease.agent.supervisor.attempt import Attempt
 path = pathlib.Path(sys.argv[1], "work/started")
 Attempt.time_out_at_s = property(lambda self: 0.0 if path.exists() else self.started_at_s + 600)
 """

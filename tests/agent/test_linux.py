@@ -6,8 +6,8 @@ import subprocess
 import pytest
 
 from nodelease import linux
-from nodelease.agent.containment import pool
 from nodelease.agent.containment.settings import ContainmentSettings
+from nodelease.agent.handles import pool
 
 
 def test_pidfd_signals_and_reaps_its_process_and_then_raises():

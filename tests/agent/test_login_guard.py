@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from nodelease.agent import logins
+from nodelease.agent.site import logins
 from nodelease.config import NodeSettings
 from tests.agent.harness import wait_until
 

@@ -16,7 +16,7 @@ from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_sy
 IGNORED_CLOSE_SCRIPT = """
 from nodelease.agent import deadlines
 deadlines.CLOSE_TIMEOUT_S = 600
-from nodelease.agent.containment.handle import Containment
+from nodelease.agent.handles.handle import Containment
 from nodelease.agent.effects import CloseContainment
 send = Containment.send
 Containment.send = lambda self, command: isinstance(command, CloseContainment) or send(self, command)

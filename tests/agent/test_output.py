@@ -10,7 +10,7 @@ import pytest
 
 from nodelease import InvalidInputError
 from nodelease.agent.output.staging import MAX_SEGMENT_COUNT, SEGMENT_BYTES
-from nodelease.agent.shared_paths import require_writable_directory
+from nodelease.agent.site.shared_paths import require_writable_directory
 from nodelease.directory_markers import write_site_id
 from nodelease.pilot.output import read_output
 from nodelease.protocol.attempts import (

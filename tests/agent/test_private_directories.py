@@ -15,7 +15,7 @@ from nodelease.config import load_site_config
 from nodelease.directory_markers import SITE_ID_NAME
 from nodelease.local.cluster import LocalCluster
 from nodelease.local.state_directory import delete_paths
-from nodelease.result_directories import STAGING_VARIABLE
+from nodelease.results.directories import STAGING_VARIABLE
 from tests.agent.harness import TIMEOUT_S, open_site
 from tests.agent.test_containment import IS_ROOT, with_agent
 from tests.agent.test_namespaces import DIRECTORIES, run_script

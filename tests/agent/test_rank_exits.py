@@ -124,7 +124,7 @@ linux.KillTimer.set_deadline = set_deadline
 
 PAUSED_CHECK_PROLOGUE = """
 import pathlib, sys, time
-from nodelease.agent.containment import spawner
+from nodelease.agent.supervisor import spawner
 def prepare_spawn(self, spawn, original=spawner.Spawner._prepare_spawn):
     is_in_time, path = original(self, spawn), pathlib.Path(sys.argv[1], "work/checked")
     path.touch()
@@ -179,7 +179,7 @@ def test_init_that_is_stopped_before_it_reports_a_start_and_an_exit_proves_no_mi
     prologue = """
 import os, pathlib, sys, time
 from nodelease.agent import service
-from nodelease.agent.containment import reaper
+from nodelease.agent.supervisor import reaper
 def report_start(self, attempt, *, is_started, original=reaper.Reaper.report_start):
     while self.running:
         self.reap_children()
@@ -218,7 +218,7 @@ service.AgentService._prevent_late_start = prevent_late_start
 )
 def test_start_is_missed_only_if_no_rank_of_the_node_has_started(first_late_rank, expected_reason):
     prologue = f"""
-from nodelease.agent.containment import spawner
+from nodelease.agent.supervisor import spawner
 def prepare_spawn(self, spawn, original=spawner.Spawner._prepare_spawn):
     if spawn.start.attempt_id.attempt >= {first_late_rank}:
         spawn.start.start_by_s = 0.0

@@ -13,8 +13,8 @@ import pytest
 
 from nodelease.protocol.attempts import AttemptId, Cancel
 from nodelease.protocol.errors import NodeleaseError
-from nodelease.protocol.publication import PublicationReply, PublicationRequest
-from nodelease.result_directories import STAGING_VARIABLE, publish_attempt
+from nodelease.results.directories import STAGING_VARIABLE, publish_attempt
+from nodelease.results.publication import PublicationReply, PublicationRequest
 from tests.agent.harness import AGENT_SCRIPT, CURRENT_USER, open_site, wait_until
 
 # A squashed root creates files, but cannot give them away.

@@ -2,9 +2,9 @@
 
 import threading
 
-from nodelease.agent import former_owner
 from nodelease.agent.effects import RunHooks
-from nodelease.agent.former_owner import SharedFormerOwnerFile
+from nodelease.agent.site import former_owner
+from nodelease.agent.site.former_owner import SharedFormerOwnerFile
 from nodelease.files import write_private_file
 from nodelease.verify.waiting import wait_until
 

@@ -9,8 +9,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from nodelease.agent.containment import recipients
 from nodelease.agent.containment.process_table import Process
+from nodelease.agent.supervisor import recipients
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import Grant, NodeReport, RankCommand, Revoke
@@ -92,7 +92,7 @@ block() { sh -c ': >ready; exec sleep 600'; }
 # The notice begins once every other process is asleep, so that none is between its fork and its exec.
 NOTICE_SCRIPT = """
 import math, os, pathlib, signal, sys, time
-from nodelease.agent.containment import notice
+from nodelease.agent.supervisor import notice
 from nodelease.agent.containment.process_table import read_thread_states
 from nodelease.agent.ownership import Ownership
 from nodelease.launch import leftovers

@@ -3,9 +3,9 @@ import os
 import msgspec
 import pytest
 
-from nodelease.agent.containment.output import MAX_INLINE_BYTES
 from nodelease.agent.output.staging import UnsavedFiles
 from nodelease.agent.spool import CELL_BYTES, Spool, SpoolRecord, write_record
+from nodelease.agent.supervisor.output import MAX_INLINE_BYTES
 from nodelease.protocol.attempts import AttemptId, Outcome, Output
 from nodelease.protocol.errors import InvalidInputError
 

@@ -7,8 +7,8 @@ import sys
 
 import pytest
 
-from nodelease.agent.containment.posix_spawn import EncodedVariables, spawn_process
 from nodelease.agent.containment.process_table import read_thread_states
+from nodelease.agent.supervisor.posix_spawn import EncodedVariables, spawn_process
 from nodelease.protocol.attempts import AttemptId, Cancel
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
@@ -33,7 +33,7 @@ patch_lookup("getpwnam")
 patch_lookup("getpwuid")
 """
 EARLY_LOOKUP_SCRIPT = """
-from nodelease.agent.containment import account_switch
+from nodelease.agent.supervisor import account_switch
 account_switch.MAX_ACCOUNT_AGE_S = {}
 finish_lookup = account_switch.AccountSwitch._finish_early_lookup
 def record_lookup(*arguments):
@@ -44,7 +44,7 @@ account_switch.AccountSwitch._finish_early_lookup = record_lookup
 # The call fails in the init for as long as the file `failed` exists.
 FAILED_CALL_SCRIPT = """
 import os, sys
-from nodelease.agent.containment import spawner
+from nodelease.agent.supervisor import spawner
 call = {0}
 def fail_call(*arguments):
     if os.getpid() == 1 and os.path.exists(f"{{sys.argv[1]}}/run/failed"):
@@ -55,7 +55,7 @@ def fail_call(*arguments):
 # Another thread takes over the event loop only after the command has exited and its daemon was adopted.
 LATE_TAKEOVER_SCRIPT = """
 import time
-from nodelease.agent.containment import call_threads, spawner
+from nodelease.agent.supervisor import call_threads, spawner
 call_threads._TAKEOVER_DELAY_S = 0.5
 spawn_process = spawner.spawn_process
 def spawn_and_block(*arguments):
@@ -311,7 +311,7 @@ def test_start_that_outlasts_the_time_limit_is_an_error_of_the_node():
 
 STALLED_INIT_SCRIPT = """
 import time
-from nodelease.agent.containment.starter import Starter
+from nodelease.agent.supervisor.starter import Starter
 start_attempt = Starter.start_attempt
 Starter.start_attempt = lambda self, start: (time.sleep({}), start_attempt(self, start))
 """

@@ -45,8 +45,8 @@ RUNNABLE_INIT_SCRIPT = """
 import pathlib, sys, time
 from nodelease.agent import deadlines
 deadlines.CLOSE_TIMEOUT_S = {close_timeout_s}
-from nodelease.agent.containment import handle
-from nodelease.agent.containment.reaper import Reaper
+from nodelease.agent.handles import handle
+from nodelease.agent.supervisor.reaper import Reaper
 handle.MAX_CLOSE_EXTENSION_COUNT = {extension_count}
 end_main_process = Reaper.end_main_process
 def end_late(self, attempt):
@@ -58,12 +58,12 @@ def end_late(self, attempt):
 Reaper.end_main_process = end_late
 """
 RESUME_LEAD_SCRIPT = """
-from nodelease.agent.containment import kill_timers
+from nodelease.agent.keeper import kill_timers
 kill_timers.RESUME_LEAD_S = {}
 """
 # The period in which a stopped init is resumed starts with a renewal of the lease to more than 1200 s.
 RESUME_AFTER_RENEWAL_SCRIPT = """
-from nodelease.agent.containment import kill_timers
+from nodelease.agent.keeper import kill_timers
 set_deadlines = kill_timers.KillTimers.set_deadlines
 def set_lead_and_deadlines(self, kill_at_s, extension_end_s):
     kill_timers.RESUME_LEAD_S = 2400 if 1200 < kill_at_s - kill_timers.read_clock_s() < 2400 else 0
@@ -73,7 +73,7 @@ kill_timers.KillTimers.set_deadlines = set_lead_and_deadlines
 # The thread that has started a command does not run again.
 STALLED_SPAWN_SCRIPT = """
 import time
-from nodelease.agent.containment import spawner
+from nodelease.agent.supervisor import spawner
 spawn_process = spawner.spawn_process
 spawner.spawn_process = lambda *arguments: spawn_process(*arguments) and time.sleep(600)
 """
@@ -85,7 +85,7 @@ close_timeout.read_thread_states = lambda pid: {b"S"}
 # The init learns of the task's exit and of the notice in one iteration, and the notice never returns.
 ENDLESS_NOTICE_SCRIPT = """
 import os, pathlib, select, sys
-from nodelease.agent.containment import event_loop, notice
+from nodelease.agent.supervisor import event_loop, notice
 handle_events = event_loop.EventLoop._handle_events
 def handle_late(self, events):
     handle_events(self, events)
@@ -99,7 +99,7 @@ notice.Notice.__init__ = lambda *arguments: os._exit(1)
 # Until its third sample after the close, a task that has called exit appears to wait for a core.
 RUNNABLE_EXIT_SCRIPT = """
 import os, pathlib, sys
-from nodelease.agent.containment import reaper
+from nodelease.agent.supervisor import reaper
 exit_codes, reap_children = [None, None, 0], reaper.Reaper.reap_children
 def reap_late(self):
     if not exit_codes:

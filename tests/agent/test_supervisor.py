@@ -62,7 +62,7 @@ def unshare_namespaces(flags, original=linux.unshare_namespaces):
         time.sleep(0.01)
     original(flags)
 linux.unshare_namespaces = unshare_namespaces
-from nodelease.agent.containment import pool
+from nodelease.agent.handles import pool
 def run_deferred_work(self, original=pool.ContainmentPool._run_deferred_work):
     original(self) if os.path.exists(sys.argv[1] + "/work/block") else self._defer_work(0.01)
 pool.ContainmentPool._run_deferred_work = run_deferred_work
@@ -316,7 +316,7 @@ def test_supervisor_is_replaced_between_grants_before_its_tags_run_out():
 @pytest.mark.parametrize("has_closefrom", [True, False])
 def test_working_directory_cannot_be_a_descriptor_of_the_supervisor(has_closefrom):
     prologue = (
-        "from nodelease.agent.containment import posix_spawn\nposix_spawn._add_closefrom_action = None\n"
+        "from nodelease.agent.supervisor import posix_spawn\nposix_spawn._add_closefrom_action = None\n"
     )
 
     async def run_test():

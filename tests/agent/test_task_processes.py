@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from nodelease.result_directories import STAGING_VARIABLE
+from nodelease.results.directories import STAGING_VARIABLE
 from tests.agent.harness import open_patched_site, wait_until
 from tests.agent.test_containment import is_alive
 

@@ -22,13 +22,13 @@ from tests.agent.test_rank_exits import WAIT_FOR_FINISH, receive_rank_end
 WALLTIME_S = 6.0
 # The keeper decides a second before its kernel timer, so that the speed of the host does not matter.
 EARLY_DECISION_SCRIPT = """
-from nodelease.agent.containment import kill_timers
+from nodelease.agent.keeper import kill_timers
 kill_timers.ORDERLY_END_LEAD_S = 1.0
 """
 # While the file `starved` exists, the init is runnable, and collects nothing.
 STARVED_INIT_SCRIPT = """
 import os, sys
-from nodelease.agent.containment import event_loop
+from nodelease.agent.supervisor import event_loop
 def run_iteration(self, original=event_loop.EventLoop._run_iteration):
     while os.path.exists(sys.argv[1] + "/work/starved"):
         pass

@@ -28,7 +28,7 @@ def fail_starts(node):
     """Every start on `node` gets the error of a lost NFS mount."""
     import errno
 
-    from nodelease.agent.containment import spawner
+    from nodelease.agent.supervisor import spawner
 
     spawn_process = spawner.spawn_process
 
@@ -74,9 +74,9 @@ def disable_fence():
 def miss_daemons():
     """Bug: the agent tracks only main processes, and reports a clean node without emptying the namespace."""
     from nodelease.agent import deadlines
-    from nodelease.agent.containment.handle import Containment
-    from nodelease.agent.containment.reaper import Reaper
     from nodelease.agent.effects import CloseContainment
+    from nodelease.agent.handles.handle import Containment
+    from nodelease.agent.supervisor.reaper import Reaper
 
     send = Containment.send
 
@@ -99,7 +99,7 @@ def mark_attempts_before_their_signal(log_line):
     """
     import contextlib
 
-    from nodelease.agent.containment import event_loop
+    from nodelease.agent.supervisor import event_loop
 
     def signal_late(command, supervisor, _):
         assert os.getpid() == 1

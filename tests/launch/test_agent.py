@@ -11,7 +11,7 @@ from nodelease.protocol.node import NodeReport, RankCommand
 from nodelease.verify.worlds import write_pmi_program
 from tests.agent.harness import AGENT_SCRIPT, open_site, wait_until
 
-PATCH = "import types, nodelease.agent.ranks as r; r.sys = types.SimpleNamespace(executable={})\n"
+PATCH = "import types, nodelease.agent.runs.ranks as r; r.sys = types.SimpleNamespace(executable={})\n"
 
 
 async def run_ranks(site, argv, **fields):
@@ -40,7 +40,8 @@ def test_ranks_share_the_gpus(expected_devices):
 
 def test_step_server_that_is_slow_to_die_at_the_walltime_does_not_hide_the_exit():
     prologue = """
-from nodelease.agent.containment import handle, reaper
+from nodelease.agent.handles import handle
+from nodelease.agent.supervisor import reaper
 # The step server outlives the close, and so does the containment.
 reaper.Reaper.kill_all_processes = lambda *_: None
 handle.Containment.kill = lambda self: None

@@ -82,5 +82,5 @@ def test_ranks_of_a_step_divide_the_selected_gpus():
 
 
 def test_step_does_not_wait_for_the_timeout_of_idle_peers():
-    prologue = "from nodelease.agent import launcher\nlauncher.HEADER_TIMEOUT_S = 3600\n"
+    prologue = "from nodelease.agent.runs import launcher\nlauncher.HEADER_TIMEOUT_S = 3600\n"
     assert run_on_gpu_node((sys.executable, "-c", IDLE_PEERS_PROGRAM), prologue) == (0, "")

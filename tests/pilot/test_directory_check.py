@@ -6,10 +6,10 @@ import signal
 
 import pytest
 
-from nodelease.pilot import publisher_process
 from nodelease.pilot.publisher import Publisher
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
+from nodelease.results import publisher_process
 
 
 def test_paused_publisher_makes_a_submission_unavailable(tmp_path, monkeypatch):

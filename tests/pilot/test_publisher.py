@@ -9,12 +9,9 @@ import subprocess
 
 import pytest
 
-from nodelease.agent.publisher import handle_request
-from nodelease.pilot import publisher_process
 from nodelease.pilot.dispatch.free_slots import create_launch
 from nodelease.pilot.log.values import load_value, store_value
 from nodelease.pilot.publisher import LIST_NAME, Publisher
-from nodelease.pilot.publisher_process import PublisherProcess
 from nodelease.pilot.queue.entries import TaskStatus
 from nodelease.pilot.queue.records import Admitted, Ended, Placed, Purged
 from nodelease.pilot.queue.selections import purge_tasks
@@ -23,7 +20,10 @@ from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.attempts import AttemptId, Authority, Outcome
 from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.protocol.tasks import Submission, TaskSelection, TaskSpec
-from nodelease.result_directories import STAGING_VARIABLE, wrap_command
+from nodelease.results import publisher_process
+from nodelease.results.directories import STAGING_VARIABLE, wrap_command
+from nodelease.results.publisher import handle_request
+from nodelease.results.publisher_process import PublisherProcess
 from tests.pilot.harness import Harness
 
 

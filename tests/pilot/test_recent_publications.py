@@ -6,7 +6,6 @@ import os
 
 import pytest
 
-from nodelease import result_directories
 from nodelease.pilot.dispatch.free_slots import create_launch
 from nodelease.pilot.publisher import Publisher
 from nodelease.pilot.queue import recent_publications
@@ -15,6 +14,7 @@ from nodelease.pilot.queue.records import Admitted
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.attempts import Authority
 from nodelease.protocol.tasks import Submission, TaskSpec
+from nodelease.results import directories as result_directories
 from tests.pilot.harness import Harness, Node, create_task
 from tests.pilot.test_publisher import InProcessPublisher, MemoryStore, append_success, append_tasks
 

@@ -13,9 +13,9 @@ import msgspec
 import pytest
 
 from nodelease.client.result_directories import publish_results
-from nodelease.pilot import publisher_process
-from nodelease.protocol.publication import PublicationReply, PublicationRequest, StagedAttempt
-from nodelease.result_directories import STAGING_VARIABLE
+from nodelease.results import publisher_process
+from nodelease.results.directories import STAGING_VARIABLE
+from nodelease.results.publication import PublicationReply, PublicationRequest, StagedAttempt
 from tests.agent.harness import CURRENT_USER
 
 

@@ -12,14 +12,14 @@ import pytest
 from nodelease.pilot import views
 from nodelease.pilot.dispatch.node_health import NodeHealth
 from nodelease.pilot.publisher import Publisher
-from nodelease.pilot.publisher_process import PublisherProcess
 from nodelease.pilot.queue.recent_publications import NODE_RESULT_COUNT
 from nodelease.pilot.queue.records import Cancelled, Purged
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.attempts import AttemptId, Outcome
 from nodelease.protocol.errors import NotFoundError
-from nodelease.protocol.publication import PublicationRequest
-from nodelease.result_directories import format_marker_suffix, publish_attempt
+from nodelease.results.directories import format_marker_suffix, publish_attempt
+from nodelease.results.publication import PublicationRequest
+from nodelease.results.publisher_process import PublisherProcess
 from tests.pilot.test_publisher import InProcessPublisher, MemoryStore, append_success, fail_listing
 
 
@@ -100,7 +100,7 @@ def test_reply_after_the_timeout_counts(tmp_path, monkeypatch):
         await process._hung_processes[staging_directory].wait()
         await publisher.retry_publications(None)
 
-    monkeypatch.setattr("nodelease.pilot.publisher_process.REPLY_TIMEOUT_S", 0)
+    monkeypatch.setattr("nodelease.results.publisher_process.REPLY_TIMEOUT_S", 0)
     queue, store, staging_directory = TaskQueue(), MemoryStore(), str(tmp_path / ".attempts-p")
     process = PublisherProcess(pwd.getpwuid(os.getuid()).pw_name)
     publisher = Publisher(store, store, queue, "p-a", process)

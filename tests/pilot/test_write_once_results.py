@@ -9,7 +9,6 @@ import subprocess
 import pytest
 from msgspec.structs import replace
 
-from nodelease.agent.containment.attempt_directory import prepare_attempt
 from nodelease.pilot.dispatch.free_slots import create_launch
 from nodelease.pilot.publisher import Publisher
 from nodelease.pilot.queue.records import Admitted, Ended, Placed
@@ -19,7 +18,8 @@ from nodelease.protocol.attempts import Authority, Outcome, ResultTarget
 from nodelease.protocol.errors import ConflictError, NotFoundError
 from nodelease.protocol.message import Command
 from nodelease.protocol.tasks import Submission, TaskSpec
-from nodelease.result_directories import (
+from nodelease.results.attempt_directory import prepare_attempt
+from nodelease.results.directories import (
     RECEIPT_NAME,
     STAGING_VARIABLE,
     format_marker_suffix,

@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from nodelease.agent.fence import Fence
-from nodelease.agent.launcher import Launcher
 from nodelease.agent.ownership import Ownership
-from nodelease.agent.ranks import RankGroup
+from nodelease.agent.runs.launcher import Launcher
+from nodelease.agent.runs.ranks import RankGroup
 from nodelease.allocation.negotiator import Negotiator
 from nodelease.launch.world import World
 from nodelease.pilot.dispatch.dispatcher import Dispatcher

@@ -72,7 +72,7 @@ class StartProcess(Message):
     is_step_server: bool = False
     limits: ResourceLimits | None = None  # Of a task. A rank has the whole node.
     is_log_shared: bool = False  # Other ranks write to the same log, so it takes only whole lines.
-    time_out_at_s: float = math.inf  # The init kills it then, also while the agent is stopped.
+    time_out_at_s: float = math.inf  # The supervisor kills it then, also while the agent is stopped.
     time_limit_s: float = 0.0  # A command that starts late gets this long, also beyond `time_out_at_s`.
     optional_directories: tuple[str, ...] = ()  # Of the `Launch`, as is the next.
     result_target: ResultTarget | None = None
@@ -82,7 +82,7 @@ class StartProcess(Message):
 class KillAttempt(Message):
     """The attempt's outcome has `kind`, unless it has already ended or been signalled.
 
-    With "timed_out" it only resumes a stopped init, which alone knows when the command has started.
+    With "timed_out" it only resumes a stopped supervisor, which alone knows when the command has started.
     """
 
     attempt_id: AttemptId
@@ -100,7 +100,7 @@ class SignalProcesses(Message):
 
     signal_number: int
     target: SignalTarget = "auto"
-    # Nothing starts any more, so the init closes after its last attempt. The fence's caller sets it.
+    # Nothing starts any more, so the supervisor closes after its last attempt. The fence's caller sets it.
     is_final: bool = False
     is_warning: bool = False  # It announces a run's walltime, so the ranks that then exit stay `exited`.
     kill_at_s: float = math.inf  # No recipient is awaited beyond it, even if an extension moves the kill.

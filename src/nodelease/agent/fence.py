@@ -127,8 +127,8 @@ class Fence:
         return self._ownership is not None and self._ownership.is_revoked
 
     @property
-    def init_extension_end_s(self) -> float:
-        """A pilot's starved init may outlive the time of a `SetKillTimer` until then."""
+    def close_extension_end_s(self) -> float:
+        """A pilot's starved supervisor may outlive the time of a `SetKillTimer` until then."""
         ownership = self._get_live_ownership()
         return ownership.max_kill_at_s if ownership is not None and ownership.grant.queue_id else -math.inf
 
@@ -518,7 +518,7 @@ class Fence:
     def _kill_attempt(self, ownership: Ownership, attempt_id: AttemptId, kind: OutcomeKind) -> None:
         if (attempt := ownership.running.get(attempt_id)) is not None:
             attempt.time_out_at_s = math.inf
-            if kind != "timed_out":  # Only the init's outcome shows that the command has had its time.
+            if kind != "timed_out":  # Only the supervisor's outcome shows that the command has had its time.
                 attempt.kill_kind = attempt.kill_kind or kind
             self._effects.append(KillAttempt(attempt_id, kind))
 

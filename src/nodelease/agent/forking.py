@@ -1,4 +1,4 @@
-"""Child processes of an agent that run its own code: keepers, inits and copiers."""
+"""Child processes of an agent that run its own code: keepers, supervisors and copiers."""
 
 import gc
 import logging

@@ -16,22 +16,25 @@ from msgspec.structs import replace
 
 from nodelease import linux
 from nodelease.agent.containment.cgroups import CgroupTree, create_cgroup_tree, has_unified_hierarchy
-from nodelease.agent.containment.namespaces import NamespaceSettings, VirtualHost
 from nodelease.agent.containment.private_directories import DirectoryStorage
 from nodelease.agent.containment.private_paths import PrivatePaths
-from nodelease.agent.containment.settings import ContainmentSettings
-from nodelease.agent.former_owner import FormerOwnerFile, SharedFormerOwnerFile
-from nodelease.agent.gpus import select_device_variables, select_gpu_devices
-from nodelease.agent.holder_exit import HOLDER_DIRECTORY_NAME, HolderExit, HolderOptions
-from nodelease.agent.launcher import LaunchListeners
-from nodelease.agent.logins import LoginGuard
+from nodelease.agent.containment.settings import (
+    ContainmentSettings,
+    NamespaceSettings,
+    TeardownSettings,
+    VirtualHost,
+)
 from nodelease.agent.process_tags import compute_daemon_tag
-from nodelease.agent.sentinel import Sentinel, run_with_sentinel
+from nodelease.agent.runs.launcher import LaunchListeners
 from nodelease.agent.service import AgentService
-from nodelease.agent.shared_paths import list_real_paths, relay_log, require_writable_directory
+from nodelease.agent.site.former_owner import FormerOwnerFile, SharedFormerOwnerFile
+from nodelease.agent.site.gpus import select_device_variables, select_gpu_devices
+from nodelease.agent.site.holder_exit import HOLDER_DIRECTORY_NAME, HolderExit, HolderOptions
+from nodelease.agent.site.logins import LoginGuard
+from nodelease.agent.site.sentinel import Sentinel, run_with_sentinel
+from nodelease.agent.site.shared_paths import list_real_paths, relay_log, require_writable_directory
 from nodelease.agent.spool import Spool
 from nodelease.agent.succession import kill_predecessor_processes, lock_run_directory
-from nodelease.agent.teardown.manager import TeardownSettings
 from nodelease.config import SiteConfig
 from nodelease.daemon import run_daemon
 from nodelease.protocol.errors import InvalidInputError
@@ -105,7 +108,7 @@ def preload_modules() -> None:
 def run_agent(config: SiteConfig, options: AgentOptions) -> int:
     """Serve the node until SIGTERM, SIGINT or `HolderExit`, kill its processes, and return an exit code."""
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # An inherited SIG_IGN would let children's pids be reused.
-    gc.freeze()  # A full collection would copy the modules' pages, which the keepers share.
+    gc.freeze()  # A full collection would copy the modules' pages, which the keeper and the supervisor share.
     require_writable_directory(config.output_directory)
 
     def serve_node(sentinel: Sentinel | None) -> None:

@@ -34,7 +34,7 @@ from nodelease.protocol.node import (
     Revoke,
 )
 from nodelease.protocol.packed_lists import unpack_host_list
-from nodelease.result_directories import WRAPPER_ARGUMENT_COUNT, get_attempt_directory
+from nodelease.results.directories import WRAPPER_ARGUMENT_COUNT, get_attempt_directory
 
 MAX_CHARGED_START_DELAY_S = 1.0  # A longer delay of a Grant does not count toward its command's walltime.
 # Covers the rounding of the estimate, and an exit without the agent's parallel release, which is slower.
@@ -90,7 +90,7 @@ class Ownership:
         self.exit_code: int | None = None
         self.is_interrupted = False  # As in `NodeReport`, as is the next.
         self.kill_reason = ""
-        self.exits_checked_at_s = -math.inf  # Of the latest `CheckExits` that the init has answered.
+        self.exits_checked_at_s = -math.inf  # Of the latest `CheckExits` that the supervisor has answered.
         self.output_error = ""
         self.end_reason: EndReason | None = None
         self.detail = ""
@@ -165,7 +165,7 @@ class Ownership:
 
     @property
     def max_kill_at_s(self) -> float:
-        """Even a pilot's starved init, which holds results, is killed then."""
+        """Even a pilot's starved supervisor, which holds results, is killed then."""
         return min(self.lease_until_s, self._last_time_s)
 
     @property
@@ -239,7 +239,7 @@ class Ownership:
             report.lease_until_s = self.lease_until_s if self.lease_until_s < math.inf else None
 
     def _may_have_exited(self, now_s: float) -> bool:
-        """Return whether the init has yet to tell if the command exited before its walltime."""
+        """Return whether the supervisor has yet to tell if the command exited before its walltime."""
         if self.end_reason != "end_time" or self.is_revoked or RANK_ATTEMPT_ID not in self.running:
             return False
         is_spared = self.exits_checked_at_s < self.kill_at_s and now_s < self.end_by_s + MAX_CLOSE_EXTENSION_S
@@ -323,7 +323,7 @@ class Ownership:
         )
 
     def list_time_limits(self) -> list[tuple[AttemptId, float]]:
-        """Omit a limit that has expired here, because the init still applies it after a late start."""
+        """Omit a limit that has expired here, because the supervisor still applies it after a late start."""
         times_s = ((attempt_id, attempt.time_out_at_s) for attempt_id, attempt in self.running.items())
         return [(attempt_id, time_s) for attempt_id, time_s in times_s if time_s < math.inf]
 

@@ -2,14 +2,15 @@
 
 The limit survives fork, exec, setsid and an emptied environment. Its hard value is the *daemon tag*, which
 names the node or the service host. Its soft value is the *attempt tag*. A command may raise its soft limits,
-so an init also lowers the hard value by one for each start.
+so a supervisor also lowers the hard value by one for each start.
 """
 
+import contextlib
 import hashlib
 import os
 import resource
 
-from nodelease.linux import read_proc_file
+from nodelease.linux import open_pidfd, read_proc_file
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.transport.tls import Identity
 
@@ -73,3 +74,13 @@ def has_daemon_tag(pid: int, tag: int) -> bool:
         # Only a root agent has processes of other users; it gets here if it lacks CAP_SYS_RESOURCE.
         tags = read_tags(pid) if os.geteuid() == 0 else None
     return tags is not None and 0 <= tag - tags[1] <= MAX_DAEMON_TAG_OFFSET
+
+
+def open_tagged_process(pid: int, daemon_tag: int) -> int | None:
+    """Return a pidfd, unless the process has gone and `pid` is free or belongs to another node's process."""
+    with contextlib.suppress(OSError):
+        pidfd = open_pidfd(pid)
+        if has_daemon_tag(pid, daemon_tag):
+            return pidfd
+        os.close(pidfd)
+    return None

@@ -26,9 +26,6 @@ from nodelease.agent.containment.channel import (
     RunInterrupted,
     SupervisorToAgent,
 )
-from nodelease.agent.containment.exit_monitor import ExitMonitor, read_anonymous_memory_kib
-from nodelease.agent.containment.handle import Containment
-from nodelease.agent.containment.pool import ContainmentPool
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.deadlines import (
     COMMAND_START_DELAY_S,
@@ -53,18 +50,21 @@ from nodelease.agent.effects import (
     StartProcess,
 )
 from nodelease.agent.fence import Fence
-from nodelease.agent.former_owner import FormerOwnerFile
-from nodelease.agent.health import HealthMonitor
-from nodelease.agent.holder_exit import NOTICE_SIGNAL, HolderExit, poll_until
-from nodelease.agent.hooks import HookRunner
-from nodelease.agent.launcher import Launcher, LaunchListeners
+from nodelease.agent.handles.exit_monitor import ExitMonitor, read_anonymous_memory_kib
+from nodelease.agent.handles.handle import Containment
+from nodelease.agent.handles.pool import ContainmentPool
 from nodelease.agent.lease_permits import PermitChecker
-from nodelease.agent.logins import LoginGuard
 from nodelease.agent.output.saver import COPY_TIMEOUT_S, OutputSaver
 from nodelease.agent.output.staging import UnsavedFiles
 from nodelease.agent.program_queries import ProgramQueries
-from nodelease.agent.rank_spool import RankSpool
-from nodelease.agent.sentinel import Sentinel, is_killed_by_others
+from nodelease.agent.runs.launcher import Launcher, LaunchListeners
+from nodelease.agent.runs.rank_spool import RankSpool
+from nodelease.agent.site.former_owner import FormerOwnerFile
+from nodelease.agent.site.health import HealthMonitor
+from nodelease.agent.site.holder_exit import NOTICE_SIGNAL, HolderExit, poll_until
+from nodelease.agent.site.hooks import HookRunner
+from nodelease.agent.site.logins import LoginGuard
+from nodelease.agent.site.sentinel import Sentinel, is_killed_by_others
 from nodelease.config import HealthHook, Hook, Timeouts
 from nodelease.protocol.attempts import (
     Outcome,
@@ -145,7 +145,7 @@ class AgentService:
         self._grant: OpenContainment | None = None
         self._pool = ContainmentPool(
             settings,
-            self._handle_init_messages,
+            self._handle_supervisor_messages,
             self._handle_containment_end,
             self._finish_task,
             self._request_report,
@@ -286,7 +286,7 @@ class AgentService:
         if self._containment is not None:
             self._containment.receive_messages()
 
-    def _handle_init_messages(self, messages: list[SupervisorToAgent]) -> None:
+    def _handle_supervisor_messages(self, messages: list[SupervisorToAgent]) -> None:
         endings = []
         for message in self.launcher.fold_messages(messages):
             if isinstance(message, AttemptEnded):
@@ -408,7 +408,7 @@ class AgentService:
             self._loop.call_later(MAX_DEFERRAL_S, self._close_abandoned_streams)
 
     def _read_spooled_endings(self, grant: OpenContainment) -> list[AttemptEnded]:
-        """Return what the init of `grant` did not live to send."""
+        """Return what the supervisor of `grant` did not live to send."""
         is_selected = partial(self._fence.is_running, grant.queue_id) if grant.queue_id else lambda _: True
         records = self._spool.read_outcomes(grant.epoch, is_selected)
         endings = [AttemptEnded(record.outcome, record.unsaved) for record in records]
@@ -427,10 +427,10 @@ class AgentService:
             self._start_timer = self._loop.call_later(delay_s, self._prevent_late_start, containment)
         containment.on_timer_applied = self._request_report
         if not self.launcher.start_command(start):
-            self._loop.call_soon(lambda: self._handle_init_messages([RankStarted(True)]))
+            self._loop.call_soon(lambda: self._handle_supervisor_messages([RankStarted(True)]))
 
     def _prevent_late_start(self, containment: Containment) -> None:
-        """An init that is stopped after its check of `start_by_s` would start the command later."""
+        """A supervisor that is stopped after its check of `start_by_s` would start the command later."""
         is_stopped_and_unused = containment.is_stopped_and_unused()
         containment.receive_messages()
         if is_stopped_and_unused and self._fence.is_starting_command:
@@ -462,7 +462,7 @@ class AgentService:
                     if self._former_owner_file is not None:
                         request = RunHooks(self._fence.latest_owner or "", effect.user)
                         self._former_owner_file.save_request(request)
-                    self._spool.open_file()  # The init opens the same file, even if it was deleted.
+                    self._spool.open_file()  # The supervisor opens the same file, even if it was deleted.
                     self._rank_spool.clear()
                     self._containment.send(effect)
                     self._deferral.submit_call(self._record_empty_memory)
@@ -493,7 +493,7 @@ class AgentService:
                     self._containment.send(replace(effect, is_final=True))
                     self._deferral.begin(MAX_DEFERRAL_S)
                 case SetKillTimer():
-                    self._containment.set_kill_timer(effect.kill_at_s, self._fence.init_extension_end_s)
+                    self._containment.set_kill_timer(effect.kill_at_s, self._fence.close_extension_end_s)
                     if (grant := self._fence.active_grant) is not None and grant.rank_command is not None:
                         self._containment.send(CheckExits(effect.kill_at_s - STALL_TOLERANCE_S))
                 case _:

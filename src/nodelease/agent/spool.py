@@ -1,8 +1,8 @@
 """Outcomes that no pilot has confirmed yet, in the fixed-size cells of the sparse file `spool/outcomes`.
 
-The agent reserves a cell before an attempt starts, the init writes the outcome into it, and the agent clears
-it after the confirmation. So no outcome creates a file, and the file needs no compaction. It is not synced:
-it survives the death of any process, but not that of the machine.
+The agent reserves a cell before an attempt starts, the supervisor writes the outcome into it, and the agent
+clears it after the confirmation. So no outcome creates a file, and the file needs no compaction. It is not
+synced: it survives the death of any process, but not that of the machine.
 """
 
 import contextlib
@@ -90,7 +90,7 @@ class Spool:
             self._descriptor = None
 
     def open_writer(self) -> int:
-        """Return an init's descriptor for `write_record`."""
+        """Return a supervisor's descriptor for `write_record`."""
         return os.open(self._path, os.O_WRONLY)
 
     def claim_file(self, node_name: str) -> None:

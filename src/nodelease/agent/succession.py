@@ -45,7 +45,7 @@ async def lock_run_directory(run_directory: Path) -> AsyncIterator[None]:
 async def kill_predecessor_processes(daemon_tag: int) -> None:
     """Return when every process with `daemon_tag` is dead.
 
-    One pass is a proof: an init carries the tag from its start, and exits last in its namespace.
+    One pass is a proof: a supervisor has the tag from its start, and exits last in its namespace.
     """
     pids = [int(name) for name in os.listdir("/proc") if name.isdigit()]
     with contextlib.ExitStack() as stack:

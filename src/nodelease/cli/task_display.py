@@ -17,7 +17,7 @@ from nodelease.cli.display import (
 from nodelease.client.client import Client
 from nodelease.client.tasks import count_unfinished_tasks
 from nodelease.protocol.tasks import Receipt, Task, TaskDetail, TaskSummary
-from nodelease.result_directories import get_submitted_command
+from nodelease.results.directories import get_submitted_command
 
 PUBLICATION_TIMEOUT_S = 10.0  # For the pilot to confirm the renames that the client has made.
 PUBLICATION_POLL_INTERVAL_S = 0.2

@@ -10,7 +10,12 @@ from nodelease.client.specs import PathLike, resolve_directory
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.tasks import TaskDetail, TaskSpec
-from nodelease.result_directories import STAGING_VARIABLE, list_staged_task_ids, publish_attempt, wrap_command
+from nodelease.results.directories import (
+    STAGING_VARIABLE,
+    list_staged_task_ids,
+    publish_attempt,
+    wrap_command,
+)
 
 
 def add_result_directory(

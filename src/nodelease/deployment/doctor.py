@@ -21,10 +21,10 @@ from cryptography.exceptions import InvalidSignature
 from msgspec import Struct
 
 from nodelease import linux
-from nodelease.agent.containment.pool import ContainmentPool
 from nodelease.agent.containment.settings import ContainmentSettings
-from nodelease.agent.logins import LOGIN_DIRECTORY
+from nodelease.agent.handles.pool import ContainmentPool
 from nodelease.agent.process_tags import compute_daemon_tag
+from nodelease.agent.site.logins import LOGIN_DIRECTORY
 from nodelease.agent.spool import Spool
 from nodelease.certificates import (
     EXPIRY_WARNING_PERIOD,

@@ -100,7 +100,7 @@ def serve_requests() -> None:
         if has_leftovers and exit_code == 0:
             worker_exit.exit_normally(partial(report_result, result_descriptor, result, exit_code))
         is_reusable = not has_leftovers and not _has_closed_stream()
-        # The result and the answer follow each other at once, so that they wake the init only once.
+        # The result and the answer follow each other at once, so that they wake the supervisor only once.
         exit_code = report_result(result_descriptor, result, exit_code)
         if not is_reusable:
             os._exit(exit_code)  # A normal exit would write the buffers of a failed call's files.

@@ -11,7 +11,7 @@ import dask
 import distributed
 from distributed.worker_state_machine import ExecuteFailureEvent, RescheduleEvent
 
-from nodelease.agent.sentinel import Sentinel, fork_sentinel
+from nodelease.agent.site.sentinel import Sentinel, fork_sentinel
 from nodelease.functions.dask_guards import create_append_error, find_write_mode
 from nodelease.functions.module_path import restore_python_path
 

@@ -52,7 +52,7 @@ def fork_for_each_request() -> list[str]:
         exit_code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
         exit_code = 128 - exit_code if exit_code < 0 else exit_code
         if has_children():
-            os._exit(exit_code)  # The init kills what the job left running before it reports the outcome.
+            os._exit(exit_code)  # The node kills what the job left running before it reports the outcome.
         connection.send(bytes([exit_code]))
 
 

@@ -122,7 +122,7 @@ def _forward_signals(
             elif not client.is_started:
                 os._exit(get_shell_exit_code(-number))
             elif not is_inside_run or information.si_pid != 1 or information.si_code < 0:
-                # The run's inits signal the ranks too, except with the target "main", whose signal is queued.
+                # Each node signals its ranks too, except with the target "main", whose signal is queued.
                 interrupt_count += number == signal.SIGINT
                 number = signal.SIGKILL if interrupt_count > 1 else number
                 loop.call_soon_threadsafe(client.send_to_nodes, SendSignal(number))

@@ -13,7 +13,7 @@ from msgspec import Struct
 from nodelease.gpus import CUDA_VARIABLE
 from nodelease.protocol.message import Command
 
-COMMAND_STEP_ID = "command"  # The run's own command. The init starts its ranks.
+COMMAND_STEP_ID = "command"  # The run's own command. The supervisor starts its ranks.
 
 _HOST_PATTERN = re.compile(r"(?:[^,\[]+|\[[^\]]*\])+")
 _Item = TypeVar("_Item")

@@ -176,7 +176,7 @@ class LeftoverWait:
 
 
 def set_rank_tag(tag: int) -> None:
-    """Tag this process and its descendants by the soft RLIMIT_LOCKS. The init uses the hard value first."""
+    """Tag this process and its descendants by the soft RLIMIT_LOCKS. The supervisor uses the hard one."""
     resource.setrlimit(_RLIMIT_LOCKS, (tag, resource.getrlimit(_RLIMIT_LOCKS)[1]))
 
 

@@ -44,7 +44,7 @@ from nodelease.protocol.inheritance import unpack_variables
 
 EXEC_FAILURE_EXIT_CODE = 127
 INHERITED_DESCRIPTOR_LIMITS = resource.getrlimit(resource.RLIMIT_NOFILE)  # The server raises its own.
-_RANK_TAGS = itertools.count(2**31)  # Below the init's attempt tags.
+_RANK_TAGS = itertools.count(2**31)  # Below the supervisor's attempt tags.
 _READ_BYTES = 2**16
 _MAX_REMAINDER_READS = 16  # After a rank's exit. A daemon that it has left may never stop writing.
 

@@ -17,15 +17,15 @@ from nodelease.pilot import views
 from nodelease.pilot.dispatch.node_health import NodeHealth
 from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.log.values import ValueStorage, load_value, store_value
-from nodelease.pilot.publisher_process import PublisherPool
 from nodelease.pilot.queue.entries import TaskStatus
 from nodelease.pilot.queue.records import Ended, Record, Staged
 from nodelease.pilot.queue.states import IS_SUCCEEDED
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError, UnavailableError
-from nodelease.protocol.publication import PublicationReply, PublicationRequest, StagedAttempt
-from nodelease.result_directories import STAGING_VARIABLE
+from nodelease.results.directories import STAGING_VARIABLE
+from nodelease.results.publication import PublicationReply, PublicationRequest, StagedAttempt
+from nodelease.results.publisher_process import PublisherPool
 
 LIST_NAME = "staging_directories"  # Of log format versions 1 to 3, until their successes are published.
 RECENT_LIST_NAME = "recent_staging_directories"  # For a successor's `RecentPublications`.

@@ -19,7 +19,6 @@ from nodelease.pilot.driver import PilotDriver
 from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.log.storage import SiteStorage, retry_call
 from nodelease.pilot.publisher import Publisher
-from nodelease.pilot.publisher_process import PublisherPool
 from nodelease.pilot.waiters import Waiters
 from nodelease.protocol.allocation import (
     LeaseRenewed,
@@ -33,6 +32,7 @@ from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.quota import LAUNCH_USAGE_INTERVAL_S, may_start_tasks
+from nodelease.results.publisher_process import PublisherPool
 from nodelease.store.client import StoreClient
 from nodelease.store.writer import GENERATION_KEY, FencedError
 from nodelease.transport.leader_link import LeaderLink

@@ -52,7 +52,7 @@ class ResultTarget(Part, frozen=True):
 
     result_id: int
     is_restored: bool  # Always False, and ignored. It keeps the field order that release 0.5.0 decodes.
-    marker_suffix: str  # See `nodelease.result_directories`.
+    marker_suffix: str  # See `nodelease.results.directories`.
     task_digest: str = ""  # For the receipt.
 
 
@@ -158,7 +158,7 @@ def format_task_output_path(queue_id: str, attempt_id: AttemptId, epoch: int, st
 def create_uncollected_outcome(
     queue_id: str, attempt_id: AttemptId, epoch: int, kind: OutcomeKind, duration_s: float
 ) -> Outcome:
-    """Return the outcome of an attempt that died with its init. It names its possible output files."""
+    """Return the outcome of an attempt that died with its supervisor. It names its possible output files."""
     stdout, stderr = (
         Output(
             path=format_task_output_path(queue_id, attempt_id, epoch, stream), error=UNCOLLECTED_OUTPUT_ERROR

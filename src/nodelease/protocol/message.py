@@ -10,7 +10,7 @@ from nodelease.protocol.limits import FiniteFloat
 # Peers with different versions refuse each other. Appending a field with a default keeps the version.
 PROTOCOL_VERSION = 1
 
-# Which processes of an attempt get the signal of a notice; see agent/containment/recipients.py.
+# Which processes of an attempt get the signal of a notice; see agent/supervisor/recipients.py.
 SignalTarget = Literal["auto", "main", "all", "handlers"]
 POOL_VARIABLE = "NODELEASE_WORKER_POOL"  # Its value is the pool's id. It marks a task as a worker.
 

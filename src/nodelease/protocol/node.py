@@ -143,7 +143,9 @@ class NodeReport(Message):
     # The walltime's warning has reached other processes of the Grant's command than its main ones.
     is_interrupted: bool = False
     kill_reason: str = ""  # That of the command's `Outcome`.
-    log_bytes: Count | None = None  # The size of that command's log, once the init has reported its end.
+    log_bytes: Count | None = (
+        None  # The size of that command's log, once the supervisor has reported its end.
+    )
 
     def __post_init__(self) -> None:
         if self.kill_reason:

@@ -6,7 +6,7 @@ from collections import Counter
 from itertools import pairwise, zip_longest
 
 from nodelease.agent.effects import PENDING_COPY_ERROR
-from nodelease.result_directories import STAGING_VARIABLE
+from nodelease.results.directories import STAGING_VARIABLE
 from tests.fault_harness.promises import command_checks, supervision_checks, time_checks, world_checks
 from tests.fault_harness.promises.queries import (
     CLOCK_TOLERANCE_S,

@@ -6,7 +6,7 @@ Steps: a request with `--signal USR1 --notice 17 --walltime 20` runs a script wi
 Promise: JOB-1 (the notice is time for the command to save its work), JOB-2 (an extension adds time).
 Expected: the checkpoint is complete, as without the extension and as in release 0.4.0.
 Got: the solver is killed after 2 s, and the request has `succeeded`.
-Cause: `WithdrawWarning` in agent/containment/init.py ends the wait for every process that had the signal,
+Cause: `WithdrawWarning` in agent/supervisor/init.py ends the wait for every process that had the signal,
     also for one that is still in its handler.
 """
 

@@ -6,7 +6,7 @@ Promise: URG-8 (a pilot cannot veto or delay), URG-16 (the grace is the most tim
 Expected: the task is killed at most 2 s after the grace, and the request is granted, as in release 0.4.0 and
     at 747385b.
 Got: the request is refused because the node is "not empty yet", and the task is killed later for nobody.
-Cause: `_select_processes` in agent/containment/notice.py reads every descriptor of every process, and the
+Cause: `_select_processes` in agent/supervisor/notice.py reads every descriptor of every process, and the
     init reads no `CloseContainment` meanwhile. `_time_out_close` in agent/containment/init_handle.py spares a
     runnable init for up to 30 s, and nothing else kills its commands.
 """

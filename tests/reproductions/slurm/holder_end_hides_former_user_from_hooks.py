@@ -8,7 +8,7 @@ Promise: NODE-13, "Hooks run at the agent's start and between two owners, with .
 Expected: a hook gets the pilot's user before the node has its next owner.
 Got (0063adee): the only call is that of the next holder's start, with an empty user.
 Cause: a stopping agent runs no hook, and leaves the former owner in its run directory for its successor
-    (agent/former_owner.py). integrations/slurm/holder.py:78 gives each holder a temporary run directory.
+    (agent/site/former_owner.py). integrations/slurm/holder.py:78 gives each holder a temporary run directory.
 """
 
 from pathlib import Path

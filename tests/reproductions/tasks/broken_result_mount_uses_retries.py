@@ -6,7 +6,7 @@ Steps: 200 tasks with `retries=2` and a result directory are queued. Its file sy
 Promise: TASK-6 (a start that the node fails, as by a mount, uses no retry), TASK-8.
 Expected: after 15 s no task has failed: the attempts are `not_started`, as in the control run.
 Got (0.4.0): all 200 are `failed` for good, after three attempts that each "exited with exit code 1".
-Cause: the directory is created by a shell wrapper inside the attempt (result_directories.py:51), whose exit
+Cause: the directory is created by a shell wrapper inside the attempt (results/directories.py:51), whose exit
     code counts as the task's own.
 """
 

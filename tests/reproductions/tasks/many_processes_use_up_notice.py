@@ -5,7 +5,7 @@ Steps: a task that handles SIGTERM runs 384 times `timeout 900 sleep 900`. Its p
 Promise: TASK-18 and TASK-19 (each task gets the signal, and SIGKILL only after the notice).
 Expected: the handler, which needs 0.5 s, writes its checkpoint.
 Got: the init needs longer than the notice to select the processes, and the task has no checkpoint.
-Cause: `_select_processes` in agent/containment/notice.py calls `_is_pipe_reader` for each pair of a handler
+Cause: `_select_processes` in agent/supervisor/notice.py calls `_is_pipe_reader` for each pair of a handler
     and another process. All share standard output and error, so each pair costs system calls on /proc.
 """
 

@@ -10,7 +10,7 @@ Got: the dependent stays queued for ever. `task wait 1` has exit code 1 for the 
     each later `task submit --wait --result-directory DIR` whose tasks succeed.
 Cause: pilot/publisher.py:146 and client/result_directories.py:41 take any directory `ID.N` in the staging
     directory, here the former queue's `1.2`, for a sign that the success of task ID is not published. The
-    absence of both `1.1` and `DIR/1` is an error in result_directories.py:100-102, which never clears.
+    absence of both `1.1` and `DIR/1` is an error in results/directories.py:100-102, which never clears.
 """
 
 import shutil

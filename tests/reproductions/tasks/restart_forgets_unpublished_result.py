@@ -8,7 +8,7 @@ Promise: TASK-22, TASK-23 ("The pilot repeats a failed rename").
 Expected: `DIR/1` is published when the mount returns, and then the dependent runs.
 Got (0.4.0): the dependent starts at once without `DIR/1`, `task wait 1` has exit code 0, and the pilot never
     publishes the result.
-Cause: result_directories.py:81 takes a staging directory that is missing for an empty one, although the
+Cause: results/directories.py:81 takes a staging directory that is missing for an empty one, although the
     stored list says that a success was staged there. pilot/publisher.py:128 then counts it as settled.
 """
 

@@ -8,7 +8,7 @@ Expected: `DIR/ID` exists when a client sees `succeeded`, and so it also exists 
 Got (0.4.0): `list_tasks` says `succeeded`, with no `reason`, while `DIR/2` does not exist. After the purge it
     is never published, also not by `task publish`.
 Cause: pilot/publisher.py:103-105 lets the commit count although the rename has timed out or was not tried
-    (pilot/publisher_process.py:32), and only a wait (pilot/task_service.py:110) shows that.
+    (results/publisher_process.py:32), and only a wait (pilot/task_service.py:110) shows that.
     pilot/publisher.py:82 drops the pending rename of a purged task.
 """
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from types import SimpleNamespace
 from typing import TYPE_CHECKING
 
-from nodelease.agent.launcher import Launcher
+from nodelease.agent.runs.launcher import Launcher
 from nodelease.launch.control import ENDED_RUN, ConnectionKind
 from nodelease.protocol.node import NodeDescription
 from tests.simulation.faults.event_loop import Process

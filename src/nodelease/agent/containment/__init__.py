@@ -1,1 +1,1 @@
-"""The keeper and the init, which contain an owner's processes, and the agent's handles of them."""
+"""What the agent, the keeper and the supervisor share about a containment."""

@@ -156,7 +156,7 @@ class ContainmentCgroups:
                 self._tags.remove(tag)
 
     def _leave_attempt(self, path: Path, limits: ResourceLimits) -> None:
-        """The limits are set last, so that they cannot throttle or kill the init."""
+        """The limits are set last, so that they cannot throttle or kill the supervisor."""
         values: dict[str, object] = {
             "memory.oom.group": 1,  # A script must not go on, and succeed, without its killed child.
             "cpu.weight": min(_CPU_WEIGHT_PER_SLOT * limits.slots, _MAX_CPU_WEIGHT),

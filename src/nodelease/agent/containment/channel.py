@@ -1,4 +1,4 @@
-"""The messages between an agent and an init, and the non-blocking socket that carries them."""
+"""The messages between an agent and a supervisor, and the non-blocking socket that carries them."""
 
 import math
 import socket
@@ -32,7 +32,7 @@ class LookUpAccount(Message):
 
 
 class CheckExits(Message):
-    """At `time_s`, the init collects the exits so far, and sends it back. A later one replaces it."""
+    """At `time_s`, the supervisor collects the exits so far, and sends it back. A later one replaces it."""
 
     time_s: float
 

@@ -1,6 +1,6 @@
-"""Decides how long an init may outlast `CLOSE_TIMEOUT_S`.
+"""Decides how long a supervisor may outlast `CLOSE_TIMEOUT_S`.
 
-Only the init can tell which attempts have exited, so one that waits for a core or a disk is spared. Its
+Only the supervisor can tell which attempts have exited, so one that waits for a core or a disk is spared. Its
 commands are stopped meanwhile. After a SIGKILL from outside, it would record a killed task as failed, and a
 task whose filter was killed as a success.
 """
@@ -12,21 +12,21 @@ from collections.abc import Iterator
 
 from nodelease.agent.containment.process_table import read_cpu_time_s, read_thread_states
 from nodelease.agent.deadlines import CLOSE_BATCH_S, CLOSE_TIMEOUT_S, MAX_CLOSE_EXTENSION_COUNT
-from nodelease.agent.teardown.child import open_tagged_process
+from nodelease.agent.process_tags import open_tagged_process
 from nodelease.launch.leftovers import is_exiting
 from nodelease.linux import get_status_field, iterate_descendants, read_proc_file, signal_pidfd
 
-_MAX_KILL_CPU_TIME_S = 0.5  # An init that uses more before it kills its commands is busy, not starved.
+_MAX_KILL_CPU_TIME_S = 0.5  # A supervisor that uses more before it kills its commands is busy, not starved.
 
 
 def iterate_extensions(
     supervisor_pid: int, daemon_tag: int, first_cpu_time_s: float, max_count: int = MAX_CLOSE_EXTENSION_COUNT
 ) -> Iterator[float]:
-    """Yield the seconds to wait before the next check. At the end, the caller kills the init."""
+    """Yield the seconds to wait before the next check. At the end, the caller kills the supervisor."""
     for _ in range(max_count):
         if is_asleep(supervisor_pid):
             cpu_time_s = read_cpu_time_s(supervisor_pid)
-            yield 2 * CLOSE_BATCH_S  # An init that has outcomes to write sleeps for less than this.
+            yield 2 * CLOSE_BATCH_S  # A supervisor that has outcomes to write sleeps for less than this.
             # Threads that pass the GIL to each other can all be asleep when their states are read.
             if is_asleep(supervisor_pid) and read_cpu_time_s(supervisor_pid) == cpu_time_s:
                 return

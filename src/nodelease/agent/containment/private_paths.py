@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from nodelease.protocol.commands import PAYLOAD_VARIABLE
 from nodelease.protocol.message import Command
-from nodelease.result_directories import STAGING_VARIABLE
+from nodelease.results.directories import STAGING_VARIABLE
 
 Entry = tuple[str, str]  # (private directory, name)
 

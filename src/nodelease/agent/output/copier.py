@@ -23,9 +23,9 @@ import msgspec
 from nodelease import linux
 from nodelease.agent.account import FileOwner
 from nodelease.agent.containment.channel import Channel, encode_frame
-from nodelease.agent.containment.output import MAX_INLINE_BYTES
 from nodelease.agent.forking import run_and_exit
 from nodelease.agent.output.staging import MAX_SEGMENT_COUNT, SEGMENT_BYTES, CopyJob, StagingDirectory
+from nodelease.agent.supervisor.output import MAX_INLINE_BYTES
 from nodelease.directory_markers import require_mounted_directory
 from nodelease.protocol.message import Message
 

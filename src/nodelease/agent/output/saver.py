@@ -58,12 +58,12 @@ class OutputSaver:
             self._streams[job] = _Stream(self._start_task(await_error()))
 
     def close_streams(self, epoch: int) -> None:
-        """Finish the copy of each known stream of `epoch`, because its init has ended."""
+        """Finish the copy of each known stream of `epoch`, because its supervisor has ended."""
         for job in [job for job in self._streams if job.epoch == epoch]:
             self._close_stream(job, 0)
 
     def close_abandoned_streams(self, live_epoch: int | None) -> None:
-        """Also finish those that an earlier agent left, or whose init was killed before it named them."""
+        """Also finish those that an earlier agent left, or that a killed supervisor has not named."""
         with contextlib.closing(StagingDirectory(self._run_directory).open_disk()) as staging:
             for job in staging.list_jobs():
                 if job.epoch != live_epoch:

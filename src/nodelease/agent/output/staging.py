@@ -1,7 +1,7 @@
-"""The local files in `RUN_DIRECTORY/staging/files` through which output passes from an init to a copier.
+"""The local files in `RUN_DIRECTORY/staging/files` through which output passes from a supervisor to a copier.
 
 A stream has the manifest `NAME`, which holds its `CopyJob`, and the segments `NAME.0`, `NAME.1` and so on.
-The init appends to the last segment. The copier deletes each full one after it has synced its copy.
+The supervisor appends to the last segment. The copier deletes each full one after it has synced its copy.
 A segment that the disk does not take is in the machine's /dev/shm instead.
 """
 
@@ -18,7 +18,7 @@ from nodelease.agent.account import FileOwner
 from nodelease.protocol.message import Part
 
 SEGMENT_BYTES = 4 * 2**20
-MAX_SEGMENT_COUNT = 4  # Above it, the init stops reading the stream's pipe, and so the command blocks.
+MAX_SEGMENT_COUNT = 4  # Above it, the supervisor stops reading the stream's pipe, and so the command blocks.
 
 _MEMORY_DIRECTORY = "/dev/shm"
 _DIRECTORY_FLAGS = os.O_RDONLY | os.O_DIRECTORY
@@ -113,7 +113,7 @@ class StagingDirectory:
         jobs = []
         names = [] if self._disk_descriptor is None else os.listdir(self._disk_descriptor)
         for name in (name for name in names if "." not in name):
-            # An init may be writing the manifest, and a copier deleting it.
+            # A supervisor may be writing the manifest, and a copier deleting it.
             with contextlib.suppress(OSError, msgspec.DecodeError):
                 jobs.append(msgspec.msgpack.decode(Path(self._path, name).read_bytes(), type=CopyJob))
         return jobs
@@ -124,7 +124,7 @@ class StagingDirectory:
 
 
 class StagedFile:
-    """An init's end of one stream. Its methods raise OSError."""
+    """A supervisor's end of one stream. Its methods raise OSError."""
 
     def __init__(self, directory: StagingDirectory, job: CopyJob) -> None:
         self.job = job

@@ -1,14 +1,13 @@
 """A short-lived child of the agent that acts on the memory of an owner's processes."""
 
 import asyncio
-import contextlib
 import os
 import signal
 from collections.abc import Callable
 
 from nodelease import linux
 from nodelease.agent.forking import fork_detached_child
-from nodelease.agent.process_tags import has_daemon_tag, set_daemon_tag
+from nodelease.agent.process_tags import set_daemon_tag
 from nodelease.agent.succession import wait_until_readable
 
 
@@ -54,13 +53,3 @@ async def _wait_for_close(reader: int) -> None:
         await wait_until_readable(reader)
     finally:
         os.close(reader)
-
-
-def open_tagged_process(pid: int, daemon_tag: int) -> int | None:
-    """Return a pidfd, unless the process has gone and `pid` is free or belongs to another node's process."""
-    with contextlib.suppress(OSError):
-        pidfd = linux.open_pidfd(pid)
-        if has_daemon_tag(pid, daemon_tag):
-            return pidfd
-        os.close(pidfd)
-    return None

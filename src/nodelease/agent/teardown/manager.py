@@ -3,7 +3,7 @@
 The kernel gives the whole exit of an address space to the last process that refers to it. A collapse is such
 a reference, so its victim could be reaped while its memory and its mapped files are still in use. Therefore
 an outcome or a proof waits until the collapsing child has exited. Nothing can delay the next command of a
-task's own script, so by default only the init's children are collapsed.
+task's own script, so by default only the supervisor's children are collapsed.
 """
 
 import asyncio
@@ -12,13 +12,14 @@ import os
 import signal
 import time
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
 from functools import partial
 
 from nodelease.agent.containment.channel import AgentToSupervisor, SupervisorToAgent
+from nodelease.agent.containment.settings import TeardownSettings
 from nodelease.agent.deadlines import MAX_SIGNAL_DELAY_S
 from nodelease.agent.effects import CloseContainment, OpenContainment, SignalProcesses
-from nodelease.agent.teardown.child import Child, open_tagged_process
+from nodelease.agent.process_tags import open_tagged_process
+from nodelease.agent.teardown.child import Child
 from nodelease.agent.teardown.huge_pages import collapse_memory, is_collapse_allowed
 from nodelease.agent.teardown.memory import (
     MemoryTable,
@@ -40,14 +41,6 @@ _MIN_CHANGE_BYTES, _MIN_CHANGE_FRACTION = 2**27, 1 / 256  # Of the machine's mem
 # reports of progress, and `ExitMonitor` sees that only in the containment's own processes.
 _MIN_AWAITED_BYTES = 2**32
 _MIN_EXIT_RATE = 2**30  # Bytes a second. A slower exit is blocked, and delays no other task's outcome.
-
-
-@dataclass(frozen=True, slots=True)
-class TeardownSettings:
-    daemon_tag: int = 0
-    collapses_memory: bool = False
-    releases_in_parallel: bool = False
-    collapses_descendants: bool = False
 
 
 class TeardownManager:

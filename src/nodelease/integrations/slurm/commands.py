@@ -21,7 +21,7 @@ from ClusterShell.NodeSet import NodeSet
 from ClusterShell.RangeSet import RangeSet
 
 from nodelease.agent.account import create_base_environment, describe_root_alias
-from nodelease.agent.holder_exit import HOLDER_DIRECTORY_NAME
+from nodelease.agent.site.holder_exit import HOLDER_DIRECTORY_NAME
 from nodelease.config import Pool
 from nodelease.directory_markers import require_mounted_directory
 from nodelease.integrations.slurm.acquisitions import NodeAcquirer, format_exclusion

@@ -16,8 +16,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from nodelease.agent.deadlines import HOLDER_EXIT_TIMEOUT_S
-from nodelease.agent.holder_exit import HolderOptions
 from nodelease.agent.main import AgentOptions, run_agent
+from nodelease.agent.site.holder_exit import HolderOptions
 from nodelease.config import load_site_config
 from nodelease.integrations.slurm.allocation import JOB_STATE_COMMAND, SlurmAllocation
 from nodelease.integrations.slurm.node_types import (

@@ -483,7 +483,7 @@ class Dispatcher:
                 session.position = self.queue.position
 
     def _end_attempt(self, session: Session, attempt: RunningAttempt, outcome: Outcome, now_s: float) -> None:
-        if attempt.saved_s > outcome.saved_s:  # The init, which knew the checkpoint, has made no outcome.
+        if attempt.saved_s > outcome.saved_s:  # The supervisor, which knew it, has made no outcome.
             outcome = replace(outcome, saved_s=attempt.saved_s)
         outcome = self._known_directories.classify_outcome(session, attempt.task.entry, outcome, now_s)
         if attempt.task.is_cancel_requested and outcome.kind in ("exited", "timed_out"):

@@ -10,7 +10,7 @@ from nodelease.pilot.dispatch.window import LaunchWindow
 from nodelease.pilot.queue.entries import TaskStatus, create_command
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.attempts import AttemptId, Authority, Launch, ResultTarget
-from nodelease.result_directories import format_marker_suffix, get_submitted_command, wrap_command
+from nodelease.results.directories import format_marker_suffix, get_submitted_command, wrap_command
 
 # One call of `iterate_matches` compares about this many tasks with a node, so that the event loop goes on.
 MAX_COMPARISON_COUNT = 20_000

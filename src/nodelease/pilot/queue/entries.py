@@ -14,7 +14,7 @@ from nodelease.protocol.inheritance import Inheritance, unpack_variables
 from nodelease.protocol.message import POOL_VARIABLE as POOL_VARIABLE
 from nodelease.protocol.message import Command
 from nodelease.protocol.tasks import TaskSpec, TaskState
-from nodelease.result_directories import get_submitted_command
+from nodelease.results.directories import get_submitted_command
 
 # An admitted task is reported as queued.
 Phase = TaskState | Literal["admitted"]

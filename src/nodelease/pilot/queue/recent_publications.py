@@ -9,7 +9,7 @@ from typing import NamedTuple
 from nodelease.pilot.queue.entries import IdRange
 
 RETENTION_S = 120.0  # Twice the default `acdirmax` of NFS.
-# Of one launch. Each directory costs the node's init a round trip to the file server.
+# Of one launch. Each directory costs the node's supervisor a round trip to the file server.
 LATEST_DIRECTORY_COUNT = 8
 MAX_DIRECTORY_COUNT = 256
 NODE_RESULT_COUNT = 256  # The latest results of each node, which its kernel may cache under their old names.

@@ -49,9 +49,9 @@ from nodelease.pilot.queue.results import ResultTable
 from nodelease.pilot.queue.used_directories import UsedDirectories
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
-from nodelease.protocol.publication import StagedAttempt
 from nodelease.protocol.tasks import TaskState, find_lease_id
-from nodelease.result_directories import STAGING_VARIABLE
+from nodelease.results.directories import STAGING_VARIABLE
+from nodelease.results.publication import StagedAttempt
 
 JOB_SLICE_US = 3_000
 MAX_LIMITED_CALL_COUNT = 4096  # Each snapshot has all of them.

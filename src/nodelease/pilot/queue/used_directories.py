@@ -4,7 +4,7 @@ import zlib
 from collections.abc import Iterable
 
 from nodelease.pilot.queue.entries import Entry
-from nodelease.result_directories import STAGING_VARIABLE
+from nodelease.results.directories import STAGING_VARIABLE
 
 MAX_DIRECTORY_COUNT = 10_000  # The least recently used one is forgotten.
 

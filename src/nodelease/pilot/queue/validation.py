@@ -31,7 +31,7 @@ from nodelease.protocol.inheritance import Inheritance, unpack_variables
 from nodelease.protocol.json_keys import require_unique_keys
 from nodelease.protocol.tasks import MAX_SUBMISSION_ENTRIES, MAX_WORKER_REQUEST_BYTES, Submission, TaskSpec
 from nodelease.protocol.validation import create_validation_error
-from nodelease.result_directories import get_submitted_command
+from nodelease.results.directories import get_submitted_command
 
 MAX_SUBMISSION_TASKS = 100_000_000
 MAX_SHAPE_COUNT = 4096  # Each launch compares the shapes of all unfinished tasks.

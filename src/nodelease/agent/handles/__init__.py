@@ -1,0 +1,1 @@
+"""The agent's handles of its keeper, its supervisor and their containments."""

@@ -1,0 +1,1 @@
+"""The keeper process, which holds the kernel timer."""

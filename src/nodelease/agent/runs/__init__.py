@@ -1,0 +1,1 @@
+"""The ranks and the step server of a run, in the agent's process."""

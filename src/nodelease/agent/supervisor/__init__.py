@@ -1,0 +1,1 @@
+"""The supervisor process, which starts and reaps the commands of every grant."""
