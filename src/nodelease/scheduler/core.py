@@ -55,6 +55,7 @@ from nodelease.scheduler.views import LedgerView
 
 # A client that repeats a forbidden request must not fill the event log.
 MAX_USER_REJECTION_COUNT, REJECTION_WINDOW_S = 10, 60.0
+MAX_DIRTY_NODE_COUNT = 15_000  # More are indexed between the reports, and not in the step that grants them.
 
 
 @dataclass(slots=True)
@@ -178,6 +179,8 @@ class Scheduler:
         senders = list(map(ledger.nodes.__getitem__, names))
         if isinstance(message, NodeReport):
             nodes.apply_report(ledger, senders, message, expired_epoch)
+            if ledger.availability.dirty_count > MAX_DIRTY_NODE_COUNT:
+                ledger.availability.refresh()
         elif isinstance(message, ProgramAnswer):
             program_checks.apply_answer(ledger, senders, message)
         else:

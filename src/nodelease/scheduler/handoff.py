@@ -5,6 +5,7 @@ keeps its tasks, and another is asked. A confirmed node is replaced only on TCP'
 deadline is at risk.
 """
 
+import itertools
 import math
 import statistics
 from collections.abc import Collection
@@ -377,9 +378,8 @@ def _reprobe_nodes(ledger: Ledger, handoff: Handoff, demand: Demand) -> bool:
 
 def _commit_handoff(ledger: Ledger, handoff: Handoff, demand: Demand) -> None:
     recipient: Pilot | Run = ledger.owners[demand.id]
-    nodes = sorted(
-        list(handoff.ready.values())[: demand.node_count], key=lambda node: get_sort_key(node.name)
-    )
+    names = sorted(itertools.islice(handoff.ready, demand.node_count))  # It shortens the slower sort.
+    nodes = [handoff.ready[name] for name in sorted(names, key=get_sort_key)]
     if isinstance(recipient, Run) and recipient.record.urgent and handoff.assignment:
         recipient.record.urgent.scarce_node_count = handoff.assignment.scarce_node_count
     close_handoff(ledger, handoff)

@@ -75,14 +75,11 @@ def swap_victim(ledger: Ledger, node: Node, state: Reclaiming, replacement: Node
 
 def _remove_nodes(ledger: Ledger, handoff: Handoff, nodes: Iterable[Node]) -> list[Node]:
     nodes = list(nodes)
-    spared_counts = Counter(
-        p for n in nodes if isinstance(n.state, Reclaiming) and (p := ledger.get_pilot_of(n))
-    )
+    spared_counts = Counter(p for n in nodes if type(n.state) is Reclaiming and (p := ledger.get_pilot_of(n)))
     _count_victims(ledger, handoff, {pilot: -count for pilot, count in spared_counts.items()}, None)
     for node in nodes:
         handoff.remove_node(node)
-        if not isinstance(node.state, Owned):
-            ledger.outbox.stored_nodes[node] = None
+    ledger.outbox.stored_nodes |= {node: None for node in nodes if type(node.state) is not Owned}
     return nodes
 
 
@@ -154,6 +151,7 @@ def reclaim_victims(
         handoff.spared_count = max(handoff.spared_count, confirmed_count)
     victims: dict[Pilot, list[Node]] = defaultdict(list)
     due_victims: list[tuple[Node, Pilot, float]] = []
+    later_sets: dict[tuple[Pilot, float], list[Node]] = defaultdict(list)  # By pilot and kill time.
     handoff.deferred_victims = {}
     for node, kill_time_s in assignment.kill_times_s.items():
         state = node.state
@@ -178,7 +176,9 @@ def reclaim_victims(
                 or not isinstance(state, Reclaiming)
                 or (state.cause, state.kill_time_s) != (demand.id, kill_time_s)
             ):
-                apply_event(ledger, [node], ReclaimNode(demand.id, kill_time_s))
+                later_sets[pilot, kill_time_s].append(node)
+    for (_, kill_time_s), nodes in later_sets.items():
+        apply_event(ledger, nodes, ReclaimNode(demand.id, kill_time_s))
     for pilot, nodes in victims.items():
         ledger.record_event("reclaimed", pilot.owner, nodes, detail=f"for {demand.id}")
     if victims:

@@ -3,7 +3,7 @@
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.ownership.states import Clean, Granted, Reclaiming
+from nodelease.scheduler.ownership.states import Clean, Granted, Owned, OwnershipState, Reclaiming
 
 
 class InvariantError(NodeleaseError):
@@ -11,13 +11,30 @@ class InvariantError(NodeleaseError):
 
 
 def check_invariants(ledger: Ledger) -> None:
+    """It delays the first request of a term, so it checks one of the nodes that are only owned alike."""
+    owned_nodes, other_nodes = dict[OwnershipState, Node](), list[Node]()
     for node in ledger.nodes.values():
+        state = node.state
+        if (
+            type(state) is Owned
+            and state.loan is None
+            and node.demand_id is None
+            and node.offer is None
+            and node.name in ledger.owners[state.owner].nodes
+        ):
+            owned_nodes[state] = node
+        else:
+            other_nodes.append(node)
+    for node in (*other_nodes, *owned_nodes.values()):
         if violation := _find_violation(ledger, node):
             history = ledger.list_transitions(node)
             raise InvariantError(f"node {node.name!r} in {node.state} {violation}, after {history=}")
     for owner in ledger.owners.values():
-        if names := [node.name for node in owner.nodes.values() if node.owner != owner.owner]:
+        if names := [node.name for node in owner.nodes.values() if node.state.owner != owner.owner]:
             raise InvariantError(f"{owner.owner} lists the nodes {names}, which it does not own")
+    for pilot in ledger.pilots.values():
+        if names := [node.name for node in pilot.loaned_nodes.values() if node.state.loan is None]:
+            raise InvariantError(f"{pilot.owner} lists the nodes {names} as loans, which they are not")
     for demand_id, handoff in ledger.handoffs.items():
         if names := [node.name for node in handoff.nodes.values() if node.demand_id != demand_id]:
             raise InvariantError(f"the handoff of {demand_id} lists the nodes {names} of another demand")

@@ -168,6 +168,10 @@ class Availability:
             self._pool_ids[partition] = list(ids), np.array(pool_ids, np.intp)
         return self._pool_ids[partition]
 
+    @property
+    def dirty_count(self) -> int:
+        return len(self._changed_nodes)
+
     def refresh(self) -> None:
         changed_nodes, self._changed_nodes = self._changed_nodes, {}
         for _, equal_nodes in itertools.groupby(changed_nodes, _get_group_inputs):
