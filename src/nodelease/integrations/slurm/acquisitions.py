@@ -14,12 +14,14 @@ from typing import NamedTuple
 from nodelease.config import Pool
 from nodelease.integrations.slurm.batch_system import NodeOrder, SitePolicy
 from nodelease.integrations.slurm.command_line import (
+    OUTAGE_PATTERN,
     format_node_list,
     list_node_states,
     parse_records,
     run_command,
     show_records,
 )
+from nodelease.integrations.slurm.node_types import read_memory_request
 from nodelease.integrations.slurm.policy import read_configuration, read_policy
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.protocol.host_lists import expand_host_list
@@ -30,9 +32,6 @@ LIFETIME_MARGIN_S = 120.0  # Of a holder's time limit, for its start and its exi
 NOTICE_DELAY_S = 3.0  # Slurm's default `batch_sched_delay`, after which it preempts for a new job.
 PREEMPTOR_TIMEOUT_S = 180.0  # Beyond its expected wait. Slurm then drops it, which unblocks its holders.
 _ESTIMATE_PATTERN = re.compile(r"to start at (\d+) .* on nodes (\S+)")
-_OUTAGE_PATTERN = re.compile(
-    r"contact slurm|timed out|Zero Bytes|Connection|COMMAND_TIMEOUT_S|cannot run", re.I
-)
 
 
 class Estimate(NamedTuple):
@@ -58,7 +57,9 @@ class NodeAcquirer:
         other_nodes = self._policy.guaranteed_nodes - self._policy.holder_nodes  # They may not be enrolled.
         self._order = replace(order, excluded_nodes=order.excluded_nodes | other_nodes)
         self._qos_options = [f"--qos={pool.urgent_qos}"] if pool.urgent_qos else []
-        self._argv = [*preemptor_argv, *self._qos_options, "--mem=0", "--output=/dev/null", "--chdir=/"]
+        partition = self._configuration.get_partition(str(pool.urgent_partition))
+        memory_option = read_memory_request(self._configuration.settings, partition).option
+        self._argv = [*preemptor_argv, *self._qos_options, memory_option, "--output=/dev/null", "--chdir=/"]
         self._min_limit_s = math.ceil((order.lifetime_s + LIFETIME_MARGIN_S) / 60) * 60.0
         self._limit_s = self._policy.compute_guaranteed_limit_s(self._min_limit_s)
 
@@ -109,7 +110,7 @@ class NodeAcquirer:
         try:
             self._submit_holders(preemptor_id, nodes)
         except NodeleaseError as error:
-            if preemptor_id and not _OUTAGE_PATTERN.search(str(error)):
+            if preemptor_id and not OUTAGE_PATTERN.search(str(error)):
                 run_command(["scancel", "--quiet", preemptor_id])
             raise
         return refusal or self._confirm(nodes)
@@ -137,7 +138,7 @@ class NodeAcquirer:
         try:
             output = run_command([*argv, "--wrap=true"], returns_stderr=True)
         except UnavailableError as error:
-            if _OUTAGE_PATTERN.search(str(error)):
+            if OUTAGE_PATTERN.search(str(error)):
                 raise
             return Estimate(math.inf, [], error=str(error))
         if (match := _ESTIMATE_PATTERN.search(output)) is None:

@@ -190,13 +190,13 @@ class Bridge:
         """The listing of the jobs has failed."""
         self._transfers.record_successes(script_states, now_s)
 
-    def handle_requirements(self, requirements: ScriptRequirements, now_s: float) -> None:
+    def handle_requirements(self, requirements: ScriptRequirements | str, now_s: float) -> None:
         self._called_at_s = now_s
         self._transfers.update_requirements(requirements)
 
     def handle_pending_script(self, now_s: float) -> None:
         self._called_at_s = now_s
-        self._transfers.defer_submission(now_s + URGENT_POLL_INTERVAL_S)
+        self._transfers.defer_call(now_s + URGENT_POLL_INTERVAL_S)
 
     def handle_windows(self, windows: list[Window], now_s: float) -> None:
         self._called_at_s = now_s

@@ -72,8 +72,7 @@ def _execute_call(system: BatchSystem, bridge: Bridge, call: calls.Call) -> None
             bridge.handle_answer(call.order, system.acquire_nodes(call.order), read_clock_s())
             return
         case calls.ReadRequirements():
-            requirements = system.read_requirements(call.job_id, call.transfer)
-            bridge.handle_requirements(requirements, read_clock_s())  # type: ignore[arg-type]
+            bridge.handle_requirements(system.read_requirements(call.job_id, call.transfer), read_clock_s())
             return
         case calls.RefuseScript():
             system.refuse_script(call.key)

@@ -99,7 +99,7 @@ class TransferPlanner:
         assert progress is not None
         progress.requirements = requirements
 
-    def defer_submission(self, due_s: float) -> None:
+    def defer_call(self, due_s: float) -> None:
         """The latest call has done nothing, and does not count."""
         progress, self._called = self._called, None
         assert progress is not None
