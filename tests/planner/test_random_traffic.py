@@ -85,6 +85,7 @@ REGRESSION_SEEDS = {
     "spare_node_empties_before_the_substitute": 21001102,
     "spare_victim_answers_at_the_commit": 22001260,
     "growth_outlasts_two_failovers": 21004263,
+    "job_starts_beside_a_reservation_that_is_in_use": 23005144,
 }
 
 

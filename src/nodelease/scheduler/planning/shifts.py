@@ -65,7 +65,11 @@ class ShiftableTimeline(ChargedTimeline):
             and (time_s is None or booking.start_time_s <= time_s < booking.end_time_s)
         ]
         for booking in bookings:
-            fixed_count = (booking.fixed_counts or {}).get(source, 0)
+            fixed_count, user = (booking.fixed_counts or {}).get(source, 0), booking.demand.user
+            if time_s is None and user in self.charges.reservations and booking.demand.kind != "entry":
+                # Apart, a request and its reservation need more nodes. Only a search moves them.
+                used_counts = self.count_used_nodes(user, booking.start_time_s, booking.end_time_s)
+                fixed_count = max(fixed_count, used_counts[source])
             for target in self._list_substitute_pools(booking):
                 self.shift_step_count += 1
                 if (count := booking.counts.get(source, 0) - fixed_count) <= 0:
