@@ -100,13 +100,16 @@ def measure_guarantee(site: SlurmSite, options: argparse.Namespace) -> bool:
         print(f"guaranteed holders that ended: {ended_count}")
         latencies_s = [measure_start_latency(workload.evidence, call) for call in calls]
         print(f"start latency: {format_distribution(latencies_s)}")
+        ranks = (rank for call in calls for rank in workload.evidence.executions_by_owner.get(call.owner, ()))
+        urgent_s = sum((rank.ended_at_s or end_s) - rank.started_at_s for rank in ranks)
+        print(f"urgent commands had {urgent_s / len(nodes) / (end_s - start_s):.1%} of the guaranteed nodes")
         print(f"pilots kept the guaranteed nodes {measure_busy_share(site, nodes, start_s, end_s):.1%} busy")
     return verdict.is_passed and states.count("succeeded") == len(calls) and not ended_count
 
 
 def main() -> bool:
     parser = create_parser(__doc__)
-    parser.add_argument("--nodes", type=parse_count, default=40, help="slurmd processes")
+    parser.add_argument("--nodes", type=parse_count, default=28, help="slurmd processes")
     parser.add_argument("--slots", type=parse_count, default=2, help="tasks on each node")
     parser.add_argument("--reserved-nodes", type=parse_count, default=12, help="nodes of the reservation")
     parser.add_argument("--request-nodes", type=parse_count, default=4, help="nodes of most requests")

@@ -152,3 +152,22 @@ def test_scheduler_of_an_earlier_release_gets_no_new_field():
     driver = Driver(min_nodes=2)
     assert driver.run_until_change() == SubmitHolders(2)
     assert (driver.report.max_lifetime_s, driver.report.guarantee) == (None, None)
+
+
+def test_holders_that_have_left_are_lost_or_wait_for_min_nodes_do_not_count_against_a_request():
+    driver = create_driver(STANDING, max_nodes=2)
+    add_waiting_jobs(driver, driver.run_until_change())
+    driver.add_holders("unreachable", "leaving", "used")
+    assert driver.run_until_change(15) is None
+    driver.nodes.pop()  # The listing still has its job.
+    driver.state_fields["acquisitions"].append(REQUEST)
+    assert driver.run_until_change(12).order.key == REQUEST.key
+
+
+def test_request_is_not_refused_while_the_holders_of_a_reservation_are_coming():
+    driver = create_driver(replace(REQUEST, remaining_s=-1), STANDING)
+    add_waiting_jobs(driver, driver.run_until_change())
+    assert (driver.run_until_change(), driver.report.acquisitions) == (None, [])
+    driver.jobs, driver.state_fields["acquisitions"][1:] = [], []
+    driver.run_until_change()
+    assert [bool(answer.refusal) for answer in driver.report.acquisitions] == [True]

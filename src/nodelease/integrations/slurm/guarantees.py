@@ -74,8 +74,13 @@ class GuaranteePlanner:
             progress.incoming_count = count
 
     def list_answers(self) -> list[AcquisitionReport]:
+        """A refusal ends a request, so it waits while the pool grows for `min_nodes` or a reservation."""
+        is_growing = self._growth_start_s < math.inf
         return [
-            p.answer for key, p in self._progress.items() if p.answer and not key.startswith(STANDING_PREFIX)
+            answer
+            for key, acquisition in self._acquisitions.items()
+            if (answer := self._progress[key].answer) and acquisition.kind != "standing"
+            if not (is_growing and answer.refusal and acquisition.kind == "deadline")
         ]
 
     def list_warnings(self) -> list[str]:
@@ -95,8 +100,7 @@ class GuaranteePlanner:
             for job in self._incoming_jobs.get(key, ())
             if key.startswith(STANDING_PREFIX) and (now_s < at_s + SUCCESSION_TIME_S or not job.is_waiting)
         ]
-        standing_jobs = (jobs for key, jobs in self._incoming_jobs.items() if key.startswith(STANDING_PREFIX))
-        is_growing = bool(successors) or any(not job.is_waiting for jobs in standing_jobs for job in jobs)
+        is_growing = bool(successors) or any(map(self._is_arriving, self._acquisitions))
         self._growth_start_s = min(self._growth_start_s, now_s) if is_growing else math.inf
         # Those may be all that a request lacks.
         is_growing &= now_s < self._growth_start_s + SUCCESSION_TIME_S
@@ -116,6 +120,16 @@ class GuaranteePlanner:
         )
         surplus_ids = self._list_surplus_ids(kept_keys)
         return CancelJobs(surplus_ids, is_waiting_only=True) if surplus_ids else None
+
+    def _is_arriving(self, key: str) -> bool:
+        """Return whether it is a standing acquisition whose nodes the batch system may be freeing now."""
+        acquisition, answer = self._acquisitions[key], self._progress[key].answer
+        if acquisition.kind != "standing":
+            return False
+        is_starting = any(not job.is_waiting for job in self._incoming_jobs.get(key, ()))
+        is_waiting = self._progress[key].incoming_count > 0  # Without an answer, since before a restart.
+        is_confirmed = not is_waiting if answer is None else not answer.refusal
+        return is_starting or key in self._preemptor_ids or (is_confirmed and not acquisition.script_nodes)
 
     def plan_review(self, now_s: float) -> Call | None:
         """Query the nodes of an accepted reservation again. There may be many, so other calls go first."""
@@ -164,6 +178,9 @@ class GuaranteePlanner:
                 progress.answer.nodes if progress.answer and other_key in self._preemptor_ids else ()
             )
         unavailable_nodes = excluded_nodes | acquired_nodes
+        pool_count = holders.count_pool_nodes(is_guaranteed_only=acquisition.kind == "query")
+        for other_key, jobs in self._incoming_jobs.items():  # Standing holders may wait for days.
+            pool_count += 0 if other_key.startswith(STANDING_PREFIX) else sum(job.is_waiting for job in jobs)
         return NodeOrder(
             acquisition.key,
             key,
@@ -175,11 +192,7 @@ class GuaranteePlanner:
             excluded_nodes,
             frozenset(acquired_nodes),
             tuple(name for name in state.replaceable_nodes if name not in unavailable_nodes),
-            max(
-                0,
-                self._pool.max_nodes
-                - holders.count_pool_nodes(is_guaranteed_only=acquisition.kind == "query"),
-            ),
+            max(0, self._pool.max_nodes - pool_count),
             None if self._incoming_jobs.get(key) else self._preemptor_ids.get(key),
             is_successor=bool(acquisition.script_nodes),
         )

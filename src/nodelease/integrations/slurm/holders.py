@@ -128,10 +128,11 @@ class HolderPlanner:
         return [id for id, time_s in self._spare_times_s.items() if time_s <= since_s]
 
     def count_pool_nodes(self, *, is_guaranteed_only: bool) -> int:
-        """Count those that run and are not leaving. The total includes waiting guaranteed holders."""
-        job_ids = {job.id for job in self._jobs.values() if job.kind == "guaranteed"}
-        job_ids = job_ids.intersection(self._states) if is_guaranteed_only else job_ids.union(self._states)
-        return len(job_ids.difference(self._list_ids("leaving")))
+        """Count the holders that are in service or are starting."""
+        job_ids = {*self._list_ids("used", "surplus"), *set(self._list_ids("absent")) - self._joined_ids}
+        if is_guaranteed_only:
+            job_ids &= {job.id for job in self._jobs.values() if job.kind == "guaranteed"}
+        return len(job_ids)
 
     def plan_call(self, now_s: float) -> Call | None:
         if self._missing_count is None:
