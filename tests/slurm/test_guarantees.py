@@ -171,3 +171,10 @@ def test_request_is_not_refused_while_the_holders_of_a_reservation_are_coming():
     driver.jobs, driver.state_fields["acquisitions"][1:] = [], []
     driver.run_until_change()
     assert [bool(answer.refusal) for answer in driver.report.acquisitions] == [True]
+
+
+def test_waiting_guaranteed_holder_does_not_stand_in_for_one_that_a_job_needs():
+    driver = create_driver(STANDING, max_nodes=5)
+    driver.missing_count = 4
+    add_waiting_jobs(driver, driver.run_until_change())  # Also at the start, those come first.
+    assert driver.run_until_change() == SubmitHolders(3)

@@ -13,7 +13,7 @@ Cause: `list_reserved_nodes` (integrations/slurm/requirements.py:52) reads neith
 """
 
 from _helpers import run_command, run_slurm_reproduction, start_site, write_script
-from support import Result, require_control, wait_until
+from support import Result, require_control
 
 # The reservation's fields, and the script's header.
 CASES = (
@@ -22,28 +22,27 @@ CASES = (
 )
 
 
-def request_scripts(site, delay_minutes):
+def request_scripts(delay_minutes):
     errors = []
-    for index, (fields, header) in enumerate(CASES):
-        site.wait_for_free_nodes(2)
-        name, start = f"ReservationName=r{delay_minutes}-{index}", f"StartTime=now+{delay_minutes}minutes"
-        run_command("scontrol", "create", name, start, "Duration=60", "Users=root", "Nodes=ALL", *fields)
-        request = site.request_script(write_script("scan.sh", *header, "true"), 1, 20)
-        if request.status == "granted":
-            site.client.wait_for_urgent(request.id, timeout_s=30)
-        else:
-            errors.append(f"{fields[0]}: {request.reason}")
-        wait_until(
-            lambda: not run_command("squeue", "--noheader", "--name=nodelease-transfer"), "the job ended"
-        )
-        run_command("scontrol", "delete", name)
+    for fields, header in CASES:
+        with start_site(2, min_nodes=2, poll_interval_s=1) as site:
+            site.wait_for_free_nodes(2)
+            terms = (
+                "ReservationName=r",
+                f"StartTime=now+{delay_minutes}minutes",
+                "Duration=60",
+                "Users=root",
+            )
+            run_command("scontrol", "create", *terms, "Nodes=ALL", *fields)
+            request = site.request_script(write_script("scan.sh", *header, "true"), 1, 20)
+            if request.status != "granted":
+                errors.append(f"{fields[0]}: {request.reason}")
     return Result(not errors, f"{len(errors)} of {len(CASES)} scripts are refused {errors}")
 
 
 def check_requests():
-    with start_site(2, min_nodes=2, poll_interval_s=1) as site:
-        require_control(request_scripts(site, 20))
-        return request_scripts(site, 3)
+    require_control(request_scripts(20))
+    return request_scripts(3)
 
 
 run_slurm_reproduction(check_requests)

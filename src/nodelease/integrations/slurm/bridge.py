@@ -162,6 +162,8 @@ class Bridge:
         if now_s >= self._policy_due_s and has_policy_reader and not is_urgent:
             self._policy_due_s = now_s + self._pool.poll_interval_s + POLICY_PAUSE_S
             return ReadPolicy()
+        # Until guaranteed holders can be submitted, ordinary ones would start only to be preempted by them.
+        is_recent &= self._node_types_due_s > -math.inf or not has_policy_reader
         if is_recent and not is_urgent and (call := self._holders.plan_call(now_s)):
             return call
         if now_s >= self._node_types_due_s and self._is_listing_valid and not is_urgent:

@@ -74,13 +74,18 @@ class GuaranteePlanner:
             progress.incoming_count = count
 
     def list_answers(self) -> list[AcquisitionReport]:
-        """A refusal ends a request, so it waits while the pool grows for `min_nodes` or a reservation."""
+        """A refusal ends a request, so it waits while standing holders arrive, or enough others leave."""
         is_growing = self._growth_start_s < math.inf
+        leaving_count = sum(node.state == "leaving" for node in self._state.nodes) if self._state else 0
         return [
             answer
             for key, acquisition in self._acquisitions.items()
             if (answer := self._progress[key].answer) and acquisition.kind != "standing"
-            if not (is_growing and answer.refusal and acquisition.kind == "deadline")
+            if not (
+                answer.refusal
+                and acquisition.kind == "deadline"
+                and (is_growing or leaving_count >= answer.node_count)
+            )
         ]
 
     def list_warnings(self) -> list[str]:

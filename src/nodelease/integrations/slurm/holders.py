@@ -211,9 +211,10 @@ class HolderPlanner:
         starting_counts = Counter(
             job.key if job.key in missing_counts else ANY_NODE_KEY
             for job in self.list_incoming_jobs()
-            if not job.is_waiting or job.kind == "guaranteed"
+            if not job.is_waiting
         )
-        shortages, remaining_count = {}, pool.max_nodes - held_count
+        guaranteed_count = sum(job.is_waiting and job.kind == "guaranteed" for job in self._jobs.values())
+        shortages, remaining_count = {}, pool.max_nodes - held_count - guaranteed_count
         for key, missing_count in missing_counts.items():
             shortages[key] = max(0, min(missing_count, remaining_count) - starting_counts[key])
             remaining_count -= shortages[key] + starting_counts[key]

@@ -151,7 +151,9 @@ def _iterate_request_acquisitions(ledger: Ledger, protected_names: list[str]) ->
         counted_count += 0 if ledger.bridge.get_refusal(demand.id) else present_count
         excluded_names = protected_names
         if demand.constraints.needs_holder:  # A script can use any holder, so none is replaced.
-            names = (node.name for node in ledger.nodes.values() if node.description.holder)
+            names = (
+                node.name for node in ledger.nodes.values() if node.description.holder and node.is_usable
+            )
             excluded_names = sorted(demand.constraints.excluded_names.union(names))
         yield Acquisition(
             key=demand.id,
