@@ -13,6 +13,7 @@ from command_line import create_parser, run_main
 
 KIND_PATTERNS = {
     "gateway": r"gateways\.process",
+    "api": r"scheduler\.api\.process",
     "scheduler": r"nodelease scheduler run",
     "store": r"nodelease store run",
     "etcd": r"^\S*etcd ",

@@ -85,6 +85,8 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
 - [Starting commands without a thread handoff](task-spawn-threads.md)
 - [The leader's work for each request at 100,000 nodes](request-rate.md)
 - [Gateways](gateways.md)
+- [The API in its own process](api-process.md)
+- [Bursts and overload](bursts-and-overload.md)
 - [Sets of nodes between the leader and its agents](agent-table.md)
 - [Sets of nodes in the store](node-sets.md)
 - [The scheduler at 10,000 nodes](scale.md)

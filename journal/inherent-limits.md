@@ -60,7 +60,7 @@ Each was checked for a loss of data or a false answer.
 - **A last attempt that waits** is `queued`, and `task show` names the cause.
 - **A refusal that "counts too few nodes" on a starved host** counts those that proved to be empty in time, or 0 if the leader ran only after the last
   start. No other node could have been had by the deadline, so the count is true, and the manual now defines it.
-- **A start just after `unavailable`** is within the deadline, and `unavailable` means that the outcome is unknown. The manual says that such a call may still take effect.
+- **A start just after `unavailable`, and a flood of handshakes,** are in [bursts-and-overload.md](bursts-and-overload.md#limits).
 - **The output of attempts that 0.4.0 recorded as lost** is kept too long, and nothing is lost.
 - Dropped as single failures of a test: an answer of `AsyncClient` that was 0.1 s late, and a failure of the Snakemake test. The slow rejoin before
   Linux 6.15 is in the store's page.

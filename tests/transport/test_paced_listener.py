@@ -119,19 +119,8 @@ def test_every_step_of_a_pilot_precedes_those_of_an_agent(tmp_path: Path) -> Non
     uvloop.run(run_test())
 
 
-@pytest.mark.parametrize(
-    "flood_host",
-    [
-        "127.0.0.2",
-        pytest.param(
-            "127.0.0.1",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only the address tells a peer from a flood"
-            ),
-        ),
-    ],
-)
-def test_flood_of_handshakes_is_bounded_and_keeps_no_peer_out(tmp_path, monkeypatch, flood_host):
+def test_flood_of_handshakes_is_bounded_and_keeps_out_only_its_own_address(tmp_path, monkeypatch):
+    """Before its handshake, a peer sends the same bytes as the flood."""
     monkeypatch.setattr("nodelease.transport.paced_listener.MAX_BACKLOG_COUNT", 10)
     output = ssl.MemoryBIO()
     with pytest.raises(ssl.SSLWantReadError):
@@ -147,7 +136,7 @@ def test_flood_of_handshakes_is_bounded_and_keeps_no_peer_out(tmp_path, monkeypa
     async def run_test():
         async with start_listener(tmp_path) as listener:
             with contextlib.ExitStack() as stack:
-                answers = [await is_answered(stack, listener.address, flood_host) for _ in range(20)]
+                answers = [await is_answered(stack, listener.address, "127.0.0.2") for _ in range(20)]
                 assert answers == [True] * 10 + [False] * 10
                 assert await is_answered(stack, listener.address, "127.0.0.1")
                 assert listener.pool.priorities[-1] < listener.pool.priorities[9]
