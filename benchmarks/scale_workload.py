@@ -5,6 +5,8 @@ on a part of the batch nodes, and a short one on all of them. The rest is lent w
 """
 
 import argparse
+import contextlib
+import functools
 import itertools
 import math
 import random
@@ -19,6 +21,7 @@ from model_agents import MODEL_LABELS
 
 from nodelease import Client
 from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import RefusedError
 from nodelease.protocol.identifiers import format_owner
 from nodelease.protocol.tasks import TaskSpec
 from nodelease.verify.evidence import VARIANT_WEIGHTS, Execution
@@ -39,7 +42,8 @@ MIN_BUSY_FRACTION = 0.95  # The pilots' counts lag, and loans change hands.
 POLL_INTERVAL_S = 2.0
 POLLS_PER_ROUND = 10  # In which every pilot's queue is read once.
 SUBMITTER_COUNT = 8
-ORDERED_JOB_COUNT = 100  # Later jobs are submitted in parallel, so their two kinds may not alternate.
+CALLER_COUNT = 64  # Their calls to the scheduler share commits.
+ORDERED_JOB_COUNT = 50  # Later jobs are submitted in parallel, so their two kinds may not alternate.
 
 
 class ScaleWorkload(Workload):
@@ -77,28 +81,35 @@ class ScaleWorkload(Workload):
             client.drain_nodes(real_nodes)
         node_count = options.nodes - self._batch_node_count - len(real_nodes)
         sizes = compute_pilot_sizes(node_count, options.pilots)
-        for index, size in enumerate(sizes):
-            name = f"pilot{index + 1:03d}"
-            client.start_pilot(name, size)
-            self.pilots.append(name)
+        self.pilots += (f"pilot{index + 1:03d}" for index in range(len(sizes)))
+        with ThreadPoolExecutor(SUBMITTER_COUNT) as executor:
+            list(executor.map(client.start_pilot, self.pilots, sizes))
+        for name, size in zip(self.pilots, sizes, strict=True):
             self.history.accepted_task_ids[format_owner("pilot", name)] = []
             self._slot_counts[name] = size * self.slots
         with ThreadPoolExecutor(SUBMITTER_COUNT) as executor:
             list(executor.map(self._submit_first_tasks, self.pilots))
         print(f"the first tasks are submitted after {read_clock_s() - started_at_s:.0f} s", flush=True)
-        self._submit_jobs(client, options.jobs)
-        print(f"the jobs are submitted after {read_clock_s() - started_at_s:.0f} s", flush=True)
+        self._submit_jobs(client, min(options.jobs, ORDERED_JOB_COUNT))
         # A node above a pilot's `nodes` would be spare for the waiting job, and then nothing is lent.
         for index, (name, size) in enumerate(zip(self.pilots, sizes, strict=True)):
             if real_count := len(real_nodes[index :: len(sizes)]):
                 self._submit_tasks(client, name, real_count * self.slots, min_fraction=0.001)
                 size += real_count
                 self._slot_counts[name] = size * self.slots
+            sizes[index] = size
+
+        def resize_pilot(name: str, size: int) -> None:
             client.resize_pilot(name, nodes=size, max_nodes=math.ceil(GROWTH_FACTOR * size))
+
+        with ThreadPoolExecutor(CALLER_COUNT) as executor:
+            list(executor.map(resize_pilot, self.pilots, sizes))
         if real_nodes:
             client.resume_nodes(real_nodes)
-        for function in (self._refill_queues, self._record_loans):
-            self._refills.append(start_thread(lambda function=function: self._poll(function)))
+        self._start_polling(self._refill_queues, self._record_loans)
+        self._submit_jobs(client, max(options.jobs - ORDERED_JOB_COUNT, 0))
+        print(f"the jobs are submitted after {read_clock_s() - started_at_s:.0f} s", flush=True)
+        self._start_polling(self._refill_jobs)
 
         check_numbers = itertools.count(1)
 
@@ -113,6 +124,9 @@ class ScaleWorkload(Workload):
             return busy_fraction >= MIN_BUSY_FRACTION
 
         wait_until(is_busy, timeout_s, "busy pilots")
+
+    def _start_polling(self, *functions: Callable[[Client], None]) -> None:
+        self._refills += (start_thread(functools.partial(self._poll, function)) for function in functions)
 
     def _poll(self, function: Callable[[Client], None]) -> None:
         with Client(self._config_path, timeout_s=CLIENT_TIMEOUT_S) as client:
@@ -137,10 +151,8 @@ class ScaleWorkload(Workload):
             )
 
         numbers = list(itertools.islice(self._job_numbers, job_count))
-        for number in numbers[:ORDERED_JOB_COUNT]:
-            submit_job(number)
-        with ThreadPoolExecutor(SUBMITTER_COUNT) as executor:
-            list(executor.map(submit_job, numbers[ORDERED_JOB_COUNT:]))
+        with ThreadPoolExecutor(1 if job_count <= ORDERED_JOB_COUNT else CALLER_COUNT) as executor:
+            list(executor.map(submit_job, numbers))
 
     def _submit_first_tasks(self, pilot: str) -> None:
         """The first task of each slot is cut at a random point, so the ends are spread from the start."""
@@ -181,11 +193,15 @@ class ScaleWorkload(Workload):
         receipt = client.submit_tasks(pilot, tasks, key=f"from-{len(accepted_ids)}")
         accepted_ids += (id for first, last in receipt.id_ranges for id in range(first, last + 1))
 
-    def _refill_queues(self, client: Client) -> None:
+    def _refill_jobs(self, client: Client) -> None:
         with self._job_lock:
             if self._has_jobs:
-                waiting_count = client.get_status().job_counts.get("queued", 0)
-                self._submit_jobs(client, max(self._options.jobs - waiting_count, 0))
+                counts = client.get_status().job_counts
+                waiting_count = counts.get("queued", 0) + counts.get("starting", 0)
+                with contextlib.suppress(RefusedError):  # The queue may be full.
+                    self._submit_jobs(client, max(self._options.jobs - waiting_count, 0))
+
+    def _refill_queues(self, client: Client) -> None:
         for name in self.pilots[next(self._poll_numbers) % POLLS_PER_ROUND :: POLLS_PER_ROUND]:
             pilot = client.get_pilot(name)
             if loaned_slot_s := pilot.loaned_node_count * self.slots * POLLS_PER_ROUND * POLL_INTERVAL_S:
@@ -223,7 +239,7 @@ class ScaleWorkload(Workload):
         with self._job_lock:
             self._has_jobs = False
         job_ids = [job.id for job in reversed(self.client.list_jobs()) if job.state == "queued"]
-        with ThreadPoolExecutor(SUBMITTER_COUNT) as executor:
+        with ThreadPoolExecutor(CALLER_COUNT) as executor:
             list(executor.map(self.client.cancel_job, job_ids))
 
     def add_loans_to_history(self) -> None:
