@@ -38,6 +38,8 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
 
 - [The planner: demands, counts on a timeline, and a reconciler](planner.md)
 - [Plans that undo each other](plan-stability.md)
+- [Reservations beside scarce nodes: one booking, credits, and a search for moves](reservation-bookings.md)
+- [Victims from arrays, and a handoff's nodes in batches](victim-columns.md)
 - [Loans: the return time, its margin, and the race](loans.md)
 - [Waste: which nodes go, and when](waste.md)
 - [The allocation API](allocation-api.md)

@@ -43,5 +43,5 @@ starts on time instead of up to a grace later. No task is killed for a pilot tha
 | Pinning a request that is about to commit, against the endless plans | It did not stop them. The next cause would have needed another pin |
 
 An exact assignment, as a flow over pools and times, was considered and not built. It would remove the moves, but not the other kinds,
-and a request's nodes must stay the same over its walltime, which a flow does not express. Moves have one step, so a swap of two
-reservations between two pools is still not found.
+and a request's nodes must stay the same over its walltime, which a flow does not express. Chains of moves came
+[later](reservation-bookings.md).

@@ -101,6 +101,30 @@ emptied nodes go to nobody after a cancellation, a fault, a slow node or a newer
 Traffic without faults found other things than the mixed traffic did, among them the only broken reservation: a pilot released its idle
 plain nodes, so its `min_nodes` came to rest on the reserved GPU nodes. Each fault excuses what follows it, so run both.
 
+## The last failing seeds
+
+Eight seeds were listed as failing, and 12 of 20,000 new ones failed. Nine of those 20 had one cause. These are the causes of all that were read:
+
+| Cause | Seeds, for example | Change |
+| --- | --- | --- |
+| A node that still runs a lost command counted as one that may rejoin at once | 9004578, 540 | It is available when that command ends. The oracle had the same error |
+| The cutoff was 1.5 s before the deadline, and the last reclaim earlier | 816, 452557775, 20007910 | The commit's margin is at most 0.75 s instead of 1 s. The limit has moved, and cannot be removed |
+| A booking could move only to free nodes | 1013780 | [A search for moves](reservation-bookings.md) |
+| The head booked its minimum, or named victims, in the least contended pool although another had room | 1007982, 20004485 | It prefers nodes that are free. Doing so for a distant head caused repeated kills (21000993) |
+| A request killed although another had just given up an emptied node | 20018265 | Only booked nodes are protected |
+| A node ended during the grace, which only the next plan noticed | 20018426, 21000202 | A request takes and keeps any node that ends before its victims' SIGKILL |
+| An idle node replaced one in its notice | 9000582, 21001102 | That rule is deleted. Clean nodes come first only once substitutes are due |
+| A request for one node was tied to a rack | 1008686 | It can move |
+| A failover restarted the wait of a pilot's backlog | 21004263 | A stored reclaim shows that it has lasted |
+| A spare victim's answer arrived with the last proof | 22001260 | A complete handoff reclaims nothing |
+
+The oracle was wrong in two more ways. It expected a pilot to give up its one spare node twice, to requests that need different nodes,
+although a pilot may decline the first when it returns (1005243). And it blamed a loan for the headroom that a pilot's minimum was allowed to take in
+the same instant (20006663).
+
+Each round of new seeds found something, partly faults of these changes: 3 in 2,000, 2 in 8,000, 2 in 2,000 and 1 in 8,000. After the last
+fix, 0 of 3,000 new seeds failed, which does not show that none would.
+
 ## The Theta trace
 
 `benchmarks/trace_replay.py`, the whole year, means of 4 seeds with their range. The new planner is at `64b84af`.

@@ -37,10 +37,13 @@ reservations, between other requests, jobs, cancellations and extensions.
 
 | | Before | After |
 | --- | --- | --- |
-| Seeds with a refused request inside a reservation | 2 of 1,500 | RESULT_NEW |
-| Reservations accepted or refused against the exhaustive search | 0 of 1,500 seeds | RESULT_ACC |
+| Seeds with a refused request inside a reservation | 2 of 1,500 | 0 of 4,000 |
+| Reservations accepted or refused against the exhaustive search | 0 of 1,500 seeds | 0 of 4,000 |
 | A plan for 100 requests inside one reservation | 0.49 s | 0.43 s; 0.04 s once credits were updated only when read |
 | The same if that user has a GPU reservation too | 0.55 s | 0.67 s; then 0.29 s, still quadratic |
+
+The oracle found one fault of the new design: the bulk move that makes room in a rack took a reservation away from its running request, which
+lost the credit. A job that had started then no longer fitted, and killed again every 40 ms. Only the search separates the two now.
 
 The guess that the rule would shorten the source was wrong: the special cases went, and the search and the credits are as long.
 
