@@ -43,8 +43,10 @@ exit
 """
 # slurmd takes the parent of the cgroup of its PID 1 for the root.
 _CGROUP_SCRIPT = """unset INVOCATION_ID
-mkdir -p /sys/fs/cgroup/{0}/init
-for path in . {0}; do echo +cpu +cpuset +memory > /sys/fs/cgroup/$path/cgroup.subtree_control; done
+mkdir -p /sys/fs/cgroup/{0}/init /sys/fs/cgroup/{0}/system.slice
+for path in . {0} {0}/system.slice; do
+    echo +cpu +cpuset +memory > /sys/fs/cgroup/$path/cgroup.subtree_control
+done
 echo 0 > /sys/fs/cgroup/{0}/init/cgroup.procs
 """
 
