@@ -103,6 +103,10 @@ def test_only_a_verdict_of_slurm_refuses_a_script(find_nodes):
     assert find_nodes([], error="QOSMaxSubmitJobPerUserLimit") == NAMES
     with pytest.raises(UnavailableError):
         find_nodes([], error="Unable to contact slurm controller")
+    error = "Requested node configuration is not available"
+    assert find_nodes([["n1"]], error=error).endswith(error)
+    with pytest.raises(UnavailableError):  # No node has registered since the controller's restart.
+        find_nodes([], error=error)
 
 
 @pytest.mark.parametrize(

@@ -93,12 +93,18 @@ class StartCheck:
                     )
         except _JobLimitError:
             return self._requirements
-        # Without an error, too few nodes are in service for a question. The scheduler says so.
-        return (
-            f"Slurm cannot start the script on any nodes: {self._error}"
-            if self._error
-            else self._requirements
-        )
+        if not self._error:  # Too few nodes are in service for a question. The scheduler says so.
+            return self._requirements
+        self._require_registered_nodes()
+        return f"Slurm cannot start the script on any nodes: {self._error}"
+
+    def _require_registered_nodes(self) -> None:
+        """After its restart, slurmctld rejects every test until the nodes have registered again."""
+        try:
+            run_command([*self._argv, "--nodes=1", "--wrap=true"], account=self._account, cwd="/")
+        except UnavailableError as error:
+            if "node configuration is not available" in str(error) or OUTAGE_PATTERN.search(str(error)):
+                raise
 
     def _compute_requirements(self, job: Fields) -> ScriptRequirements:
         nodes = self._nodes.values()
