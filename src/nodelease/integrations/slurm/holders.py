@@ -193,7 +193,8 @@ class HolderPlanner:
         if self._submission_error and sum(self._compute_shortages().values()) > waiting_count:
             job_count, error = len(self._jobs), self._submission_error
             warnings.append(f"the bridge has {job_count} holder jobs, and cannot submit more: {error}")
-        if details := sorted({job.detail for job in waiting_jobs if job.is_blocked}):
+        # `GuaranteePlanner` explains the others, of which the successors of a script are meant to wait.
+        if details := sorted({j.detail for j in waiting_jobs if j.is_blocked and j.kind != "guaranteed"}):
             warnings.append(f"holder jobs cannot start: {', '.join(details)}")
         if nodes := self._list_crashed_nodes(now_s):
             node_list = format_host_list(nodes)
