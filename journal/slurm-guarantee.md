@@ -58,3 +58,22 @@ submits waiting holders anew every 4 minutes.
   a reserved request was refused. Pinning every minimum on guaranteed nodes would keep such pilots off them, so an active reservation outranks it instead.
 - An urgent script ends its nodes' holders, and any job could follow it. Their successors are submitted before the script is released.
   `--dependency=afterany` was not used: the nodes of one job complete one by one, and the first would be free for others.
+
+## What other tests found
+
+- Waiting guaranteed holders first counted as supply for jobs and against `max_nodes` for requests. The successor of a script then kept a job
+  from getting a holder, and requests were refused for holders that had left or could not start.
+- With one query to Slurm for each later reservation ahead of all other calls, 50 reservations would delay a script's release. Queries now come last.
+
+## Results
+
+`slurm_guarantee.py` with 12 of 28 nodes reserved, on a host whose load average was 150 to 450 on 32 cores, so the times show overload:
+
+| Pause between requests | Granted, and not preempted | Start p50, maximum | Pilots' share of the guaranteed nodes | The commands' share |
+| --- | --- | --- | --- | --- |
+| 3 s | 100 of 100 | 0.31 s, 3.6 s | 85.6% | Not recorded |
+| 3 s | 100 of 100 | 0.37 s, 1.6 s | 85.2% | 4.7% |
+| 8 s | 40 of 40 | 0.47 s, 2.7 s | 91.6% | 2.1% |
+
+The rest is the handoff and the return, about 1 s for each node that a request takes. It was not measured on an idle host, and neither was
+`slurm_transfer.py` with 1,000 nodes. The scheduler's answer to the bridge takes 2 ms of CPU time for 1,000 holders, where it took under 1 ms, and 63 ms with 300 later reservations.
