@@ -131,3 +131,4 @@ def test_only_a_reservation_of_most_nodes_shortens_holders(nodes, flags, expecte
     fields = {"ReservationName": "r", "StartTime": "7300", "EndTime": "9000", "Nodes": nodes, "Flags": flags}
     policy = create_policy(Pool(**POOL_KEYS), create_configuration(), [fields], 100)
     assert policy.compute_holder_limit_s(300, 14400) == expected_limit_s
+    assert any(window.is_maintenance for window in policy.reservations) == (flags == "MAINT")

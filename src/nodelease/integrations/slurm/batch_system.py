@@ -59,11 +59,12 @@ class Window:
 
     nodes: frozenset[str]
     remaining_s: float
+    is_maintenance: bool = False  # Running holders leave for it. Any other reservation has accepted them.
 
 
 @dataclass(frozen=True, slots=True)
 class SitePolicy:
-    reservations: list[Window]  # The earliest first. No holder may run into one.
+    reservations: list[Window]  # The earliest first. No new holder may run into one.
     holder_nodes: frozenset[str]  # Those on which an ordinary holder can run.
     guarantee_defect: str | None  # Why there can be no guaranteed holder. Otherwise the rest describes those.
     guaranteed_nodes: frozenset[str] = frozenset()

@@ -113,7 +113,9 @@ class Bridge:
         maintenances = [
             Maintenance(nodes=sorted(nodes), remaining_s=max(0.0, window.remaining_s - age_s))
             for window in policy.reservations
-            if window.remaining_s < MAX_DURATION_S and (nodes := window.nodes & names)
+            if window.is_maintenance
+            and window.remaining_s < MAX_DURATION_S
+            and (nodes := window.nodes & names)
         ]
         guarantee = None if policy.guarantee_defect else terms
         return replace(

@@ -138,7 +138,11 @@ def create_policy(
         o.partition("=")[2].split(",") for o in pool.submit_options if o.startswith("--reservation=")
     ]
     windows = [
-        Window(frozenset(_parse_nodes(fields)), max(0.0, int(fields["StartTime"]) - now))
+        Window(
+            frozenset(_parse_nodes(fields)),
+            max(0.0, int(fields["StartTime"]) - now),
+            "MAINT" in fields["Flags"].split(","),
+        )
         for fields in sorted(reservations, key=lambda fields: int(fields["StartTime"]))
         if now < int(fields["EndTime"]) and _IGNORED_FLAGS.isdisjoint(fields["Flags"].split(","))
         if not any(fields["ReservationName"] in names for names in own_names)
