@@ -15,6 +15,7 @@ from nodelease.verify.waiting import wait_until
 
 IS_AVAILABLE = os.geteuid() == 0 and os.path.exists("/dev/fuse") and bool(ctypes.util.find_library("fuse3"))
 SKIP_REASON = "a FUSE mount needs root, /dev/fuse and libfuse3"
+HELD_NAME = "held"  # The server reads a lookup of this name and never answers, so not even SIGKILL ends it.
 _SYNC_DELAY_NAME = ".sync_delay_s"
 _STAT_FIELDS = ("st_mode", "st_nlink", "st_uid", "st_gid", "st_size")
 
@@ -35,6 +36,9 @@ class SlowFileSystem:
 
     def set_sync_delay(self, delay_s):
         (self.backing_directory / _SYNC_DELAY_NAME).symlink_to(str(delay_s))
+
+    def has_held_lookup(self):
+        return (self.backing_directory / HELD_NAME).exists()
 
     def pause_server(self):
         """Block every operation, as on a hard NFS mount whose server is down."""
@@ -79,6 +83,9 @@ def serve_file_system(mount_point, root, delay_s, flush_delay_s):
     import mfusepy
 
     def get_attributes(path, _=None):
+        if path == f"/{HELD_NAME}":
+            Path(root, HELD_NAME).touch()
+            time.sleep(3600)
         status = os.lstat(root + path)
         return {name: getattr(status, name) for name in _STAT_FIELDS}
 

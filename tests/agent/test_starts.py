@@ -155,6 +155,31 @@ def test_rank_needs_no_lookup_after_a_revoke_that_has_named_its_user(
     asyncio.run(run_rank())
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_age_of_a_blocked_early_lookup_counts_from_its_start():
+    prologue = """
+from nodelease.agent.supervisor import account_switch
+account_switch.MAX_ACCOUNT_AGE_S = 1.0
+def look_up_slowly(user, original=account_switch.Account):
+    account = original(user)
+    time.sleep(account_switch.MAX_ACCOUNT_AGE_S)
+    open(f"{sys.argv[1]}/work/looked_up", "w").close()
+    return account
+account_switch.Account = look_up_slowly
+"""
+
+    async def run_task():
+        async with open_patched_site(LOOKUP_SCRIPT + prologue) as site:
+            site.scheduler.send(Revoke(1, 0.0, 0.0, next_user="nobody"))
+            await site.wait_for_files("looked_up")
+            (site.directory / "run/failed").touch()
+            pilot = await site.grant_to_pilot(2, user="nobody")
+            pilot.launch(1, "true")
+            assert "has no account" in (await pilot.receive_outcome(1)).node_error
+
+    asyncio.run(run_task())
+
+
 def test_grant_waits_for_a_blocked_early_lookup_and_a_handoff_does_not():
     async def run_tasks():
         async with open_patched_site(NO_CLOSE_TIMEOUT_SCRIPT + LOOKUP_SCRIPT) as site:

@@ -1,6 +1,7 @@
 """One supervisor serves the grants of all owners, and nothing of one reaches the next."""
 
 import asyncio
+import itertools
 import os
 import signal
 import subprocess
@@ -8,6 +9,7 @@ import sys
 
 import pytest
 
+from nodelease import linux
 from nodelease.agent.containment.process_table import has_ended, is_stopped
 from nodelease.linux import get_status_field, list_thread_ids, read_proc_file
 from nodelease.protocol.attempts import OwnershipEnded
@@ -33,7 +35,8 @@ from tests.agent.test_containment import (
     with_agent,
 )
 from tests.agent.test_rank_exits import list_supervisors
-from tests.agent.test_starts import LATE_TAKEOVER_SCRIPT, NO_CLOSE_TIMEOUT_SCRIPT
+from tests.agent.test_starts import LATE_TAKEOVER_SCRIPT, NO_CLOSE_TIMEOUT_SCRIPT, requires_fuse
+from tests.slow_file_system import HELD_NAME, mount_slow_file_system
 
 requires_root = pytest.mark.skipif(not IS_ROOT, reason="only a root agent changes the account")
 
@@ -77,6 +80,10 @@ process_table.ProcessTable.list_adopted = list_adopted
 def list_orphans(self, adopted, known_pids, original=process_table.ProcessTable.list_orphans):
     return original(self, adopted - {2**22}, known_pids)
 process_table.ProcessTable.list_orphans = list_orphans
+"""
+NO_TAKEOVER_SCRIPT = """
+from nodelease.agent.supervisor import call_threads
+call_threads._TAKEOVER_DELAY_S = 600
 """
 REPLACED_DAEMON_PROGRAM = """
 import os
@@ -330,5 +337,97 @@ def test_working_directory_cannot_be_a_descriptor_of_the_supervisor(has_closefro
                 pilot.launch(descriptor, ("/bin/pwd", "-P"), working_directory=f"/proc/self/fd/{descriptor}")
                 outcome = await pilot.receive_outcome(descriptor)
                 assert (outcome.exit_code, outcome.stdout) == (127, None)
+
+    asyncio.run(run_test())
+
+
+@requires_fuse
+@pytest.mark.parametrize("victim", ["agent", "keeper"])
+def test_commands_die_with_a_supervisor_that_has_an_unkillable_thread(tmp_path, victim):
+    """The kernel timer kills the keeper."""
+
+    async def run_test(file_system):
+        async with open_patched_site(NO_TAKEOVER_SCRIPT, shared_path=tmp_path) as site:
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, SLEEP_SCRIPT.format("task"))
+            await site.wait_for_files("task")
+            pids = find_containment(site) | {"agent": site.process.pid}
+            pilot.launch(2, ("true",), environment={"PATH": str(file_system.mount_point / HELD_NAME)})
+            await wait_until(file_system.has_held_lookup)
+            os.kill(pids[victim], signal.SIGKILL)
+            await wait_until(lambda: not is_alive(site, "task"))
+
+    with mount_slow_file_system(tmp_path / "mount") as file_system:
+        asyncio.run(run_test(file_system))
+
+
+def test_ended_containment_is_released_while_grants_follow_each_other():
+    prologue = (
+        "from nodelease.agent import deadlines\n"
+        "deadlines.MAX_DEFERRAL_S = deadlines.COMMAND_START_DELAY_S = 2\ndeadlines.CLOSE_TIMEOUT_S = 600\n"
+    )
+
+    async def run_test():
+        async with open_patched_site(prologue) as site:
+            await run_script(await site.grant_to_pilot(1), 1, "true")
+            [supervisor_pid] = list_supervisors(site)
+            first_threads = set(list_thread_ids(supervisor_pid)) - {str(supervisor_pid)}
+            epochs = itertools.count(2, 2)
+
+            async def hand_off():
+                await site.revoke(epoch := next(epochs))
+                site.send_grant(epoch + 1)
+                await asyncio.sleep(0.1)  # It only limits the number of containments.
+                return first_threads.isdisjoint(list_thread_ids(supervisor_pid))
+
+            await wait_until(hand_off)
+            assert list_supervisors(site) == [supervisor_pid]
+
+    asyncio.run(run_test())
+
+
+@requires_root
+@pytest.mark.parametrize("agent_user", AGENT_USERS)
+def test_later_grants_see_a_new_mount_that_does_not_propagate(agent_user):
+    async def run_test():
+        async with open_site(agent_user) as site:
+            await site.start_daemon()
+            (mount_point := site.work_directory / "mount").mkdir()
+            linux.mount_file_system("tmpfs", str(mount_point))
+            try:
+                (mount_point / "file").touch()
+                site.send_grant(1)  # Its containment is older than the mount.
+                await site.revoke(2)
+                assert await run_script(await site.grant_to_pilot(3), 1, "ls mount") == "file\n"
+            finally:
+                linux.unmount(str(mount_point))
+
+    linux.enter_mount_namespace()
+    asyncio.run(run_test())
+
+
+def test_keeper_that_stalls_before_its_first_answer_gets_no_extension_of_the_close():
+    prologue = """
+import os, sys, time
+from nodelease.agent import deadlines
+deadlines.MAX_CLOSE_EXTENSION_COUNT = 1000
+from nodelease.agent.keeper import main
+def fork_supervisor(*arguments, original=main._fork_supervisor):
+    result = original(*arguments)
+    if os.path.exists(sys.argv[1] + "/work/block"):
+        os.rename(sys.argv[1] + "/work/block", sys.argv[1] + "/work/blocked")
+        time.sleep(600)
+    return result
+main._fork_supervisor = fork_supervisor
+"""
+
+    async def run_test():
+        async with open_patched_site(prologue) as site:
+            (site.work_directory / "block").touch()
+            os.kill(list_supervisors(site)[0], signal.SIGKILL)
+            await site.wait_for_files("blocked")
+            site.send_grant(1)
+            await site.revoke(2)
+            await run_script(await site.grant_to_pilot(3), 1, "true")
 
     asyncio.run(run_test())

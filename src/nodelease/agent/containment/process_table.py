@@ -64,7 +64,8 @@ def read_thread_states(proc_pid: int) -> set[bytes]:
 def read_cpu_time_s(pid: int) -> float:
     """Return the exact sum over the process's present and former threads, or 0 if it does not exist."""
     with contextlib.suppress(OSError):
-        return time.clock_gettime(~pid << 3 | 2)  # As clock_getcpuclockid(3) computes it.
+        if pid:  # To the kernel, 0 is the caller.
+            return time.clock_gettime(~pid << 3 | 2)  # As clock_getcpuclockid(3) computes it.
     return 0.0
 
 

@@ -1,6 +1,7 @@
 """Keeps a supervisor alive, and has it create the containment of the next grant ahead of time."""
 
 import asyncio
+import math
 from collections.abc import Callable
 
 from nodelease.agent.containment.channel import LookUpAccount, SupervisorToAgent
@@ -39,6 +40,7 @@ class ContainmentPool:
         self._taken: Containment | None = None
         self._ended: list[Containment] = []  # Not yet released.
         self._deferral_timer: asyncio.TimerHandle | None = None
+        self._deferral_end_s = math.inf  # On the clock of the event loop.
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
 
@@ -78,12 +80,18 @@ class ContainmentPool:
         await poll_until(lambda: not deletions.is_pending, CLOSE_TIMEOUT_S)
 
     def _defer_work(self, delay_s: float) -> None:
+        """A sequence of short grants must not postpone it without limit."""
         if self._deferral_timer is not None:
             self._deferral_timer.cancel()
-        self._deferral_timer = asyncio.get_running_loop().call_later(delay_s, self._run_deferred_work)
+        now_s = (loop := asyncio.get_running_loop()).time()
+        self._deferral_end_s = min(self._deferral_end_s, now_s + 2 * MAX_DEFERRAL_S)
+        self._deferral_timer = loop.call_at(
+            min(now_s + delay_s, self._deferral_end_s), self._run_deferred_work
+        )
 
     def _run_deferred_work(self) -> None:
         """No handoff waits for it."""
+        self._deferral_end_s = math.inf
         if self._supervisor is not None and self._taken is None:
             self._supervisor.clear_deadline()
         while self._ended:

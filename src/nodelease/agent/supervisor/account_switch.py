@@ -26,7 +26,7 @@ class AccountSwitch:
     def look_up_early(self, user: str) -> None:
         """Call it only before the first `require_account`. A failure has no effect."""
         if not self._is_looking_up and self._get_early_account(user) is None:
-            self._start_lookup(user, self._finish_early_lookup)
+            self._start_lookup(user, partial(self._finish_early_lookup, read_clock_s()))
 
     def require_account(self, user: str, callback: Callable[[Exception | None], None]) -> None:
         """Become `user`, then call `callback`. After a failed lookup, the next call tries again."""
@@ -52,10 +52,11 @@ class AccountSwitch:
         self._is_looking_up = True
         self._threads.submit_function(partial(Account, user), on_done)
 
-    def _finish_early_lookup(self, account: Account, error: Exception | None) -> None:
+    def _finish_early_lookup(self, started_at_s: float, account: Account, error: Exception | None) -> None:
+        """A spare learns of the end of a blocked lookup only at its grant, which may be much later."""
         self._is_looking_up = False
         if error is None and not account.error:
-            self._early_account, self._looked_up_at_s = account, read_clock_s()
+            self._early_account, self._looked_up_at_s = account, started_at_s
         if self._user is not None:
             self._find_account(self._user)
 

@@ -24,7 +24,7 @@ _TAKEOVER_DELAY_S = 0.025
 # While another call has been blocked for long, the next one probably will be too. One that has only waited
 # for a core must not make every start of an overloaded node cost a thread.
 _SHORT_TAKEOVER_DELAY_S, _LONG_BLOCKAGE_S = 0.001, 0.1
-_STOP_DELAY_S = 1e-6
+_WAKE_DELAY_S = 1e-6
 
 
 class Call(Struct, eq=False):
@@ -47,7 +47,8 @@ class Call(Struct, eq=False):
 class CallThreads:
     """The creator must call `run_loop`. This process gets SIGCHLD when a blocked call ends.
 
-    The threads stay until the loop ends: the exit of one sends the parent-death signal of its children.
+    The threads stay until the loop ends: the exit of one sends the parent-death signal of its children. The
+    creator is the init's parent and makes no call, because a blocked thread may outlive its SIGKILL.
     """
 
     def __init__(self, run_iteration: Callable[[], bool], namespaces: ContainmentNamespaces) -> None:
@@ -60,11 +61,15 @@ class CallThreads:
         self._standby_count = 0
         self._is_ended = False
         self._timer = linux.IntervalTimer()
+        self._first_leader_lock, self._end_lock = threading.Lock(), threading.Lock()
+        self._end_lock.acquire()
         self._thread_count, self._thread_count_lock = 1, threading.Lock()
         try:
-            self._create_standby_thread()
+            for _ in range(2):
+                self._create_standby_thread()
         except OSError:
-            self._timer.close()
+            self._is_ended = True
+            self._release_timer()
             raise
 
     @property
@@ -83,8 +88,9 @@ class CallThreads:
 
     def run_loop(self) -> None:
         """Return after `run_iteration` has returned False on any thread."""
-        self._lead_loop()
-        self._run_standby()
+        self._timer.set_timeout(_WAKE_DELAY_S)
+        self._end_lock.acquire()
+        self._release_timer()
 
     def finish_blocked_calls(self) -> None:
         for call in [call for call in self._blocked_calls if call.is_done]:
@@ -100,6 +106,7 @@ class CallThreads:
                     return
             elif not self._run_iteration():
                 self._is_ended = True
+                self._end_lock.release()
                 return
 
     def _make_call(self, call: Call) -> bool:
@@ -136,7 +143,11 @@ class CallThreads:
     def _run_standby(self) -> None:
         while not self._is_ended:
             self._timer.wait_for_expiry()
-            if (call := self._current_call) is not None and call.leader_lock.acquire(blocking=False):
+            if not self._is_ended and self._first_leader_lock.acquire(blocking=False):
+                self._standby_count -= 1
+                self._namespaces.prepare_thread()
+                self._lead_loop()
+            elif (call := self._current_call) is not None and call.leader_lock.acquire(blocking=False):
                 self._timer.set_interval(0)
                 self._standby_count -= 1
                 self._blocked_calls.append(call)
@@ -147,10 +158,13 @@ class CallThreads:
                 if call.on_blocked is not None:
                     call.on_blocked(call)
                 self._lead_loop()
+        self._release_timer()
+
+    def _release_timer(self) -> None:
         with self._thread_count_lock:
             self._thread_count -= 1
             if self._thread_count:
-                self._timer.set_timeout(_STOP_DELAY_S)  # Each thread wakes the next.
+                self._timer.set_timeout(_WAKE_DELAY_S)  # Each thread wakes the next.
             else:
                 self._timer.close()
 

@@ -10,6 +10,7 @@ import errno
 import logging
 import os
 import socket
+import threading
 from collections.abc import Callable
 
 from nodelease import linux
@@ -24,12 +25,19 @@ _logger = logging.getLogger(__name__)
 
 
 class SupervisorNamespaces:
-    """Create it in the supervisor before its first thread, which would stay in the former mount namespace."""
+    """The supervisor stays in the agent's mount namespace, so each containment copies the present mounts."""
 
     def __init__(self, settings: NamespaceSettings) -> None:
         self.settings = settings
         self.can_mount = self.is_proc_private = self.has_message_queues = False
-        self.host_name: str | None = None
+        thread = threading.Thread(target=exit_on_error, args=(self._pin_own_proc_directory,))
+        thread.start()
+        thread.join()
+        self.pid_namespace = linux.open_proc_path("self/ns/pid")
+        self.init_spawner = InitSpawner(mounts_proc=self.is_proc_private)
+
+    def _pin_own_proc_directory(self) -> None:
+        """The descriptor outlives the calling thread and its mount namespace."""
         try:
             linux.enter_mount_namespace()
         except PermissionError as error:  # A container's AppArmor profile may forbid every mount.
@@ -40,20 +48,7 @@ class SupervisorNamespaces:
             with contextlib.suppress(PermissionError):
                 linux.mount_proc()
                 self.is_proc_private = True
-            if settings.virtual_host is not None:
-                self._mount_hosts_file(settings.virtual_host)
         linux.pin_proc_directory()
-        self.pid_namespace = linux.open_proc_path("self/ns/pid")
-        self.init_spawner = InitSpawner(mounts_proc=self.is_proc_private)
-
-    def _mount_hosts_file(self, host: VirtualHost) -> None:
-        try:
-            linux.bind_mount(host.hosts_file, "/etc/hosts")
-            self.host_name = host.name
-        except FileNotFoundError as error:  # A container's /etc/hosts can be the mount of a deleted file.
-            _logger.warning(
-                "commands get the machine's host name, because %r would not resolve: %s", host.name, error
-            )
 
 
 class ContainmentNamespaces:
@@ -63,11 +58,11 @@ class ContainmentNamespaces:
         self, parent: SupervisorNamespaces, containment_id: str, resources: contextlib.ExitStack
     ) -> None:
         self._parent, settings = parent, parent.settings
-        flags = linux.CLONE_NEWPID | linux.CLONE_NEWIPC | linux.CLONE_FS  # The last one has the umask.
-        flags |= linux.CLONE_NEWNS if parent.can_mount else 0
-        linux.unshare_namespaces(flags | (linux.CLONE_NEWUTS if parent.host_name else 0))
-        if parent.host_name:
-            socket.sethostname(parent.host_name)
+        linux.unshare_namespaces(linux.CLONE_NEWPID | linux.CLONE_NEWIPC | linux.CLONE_FS)  # The last: umask.
+        if parent.can_mount:
+            linux.enter_mount_namespace()
+            if settings.virtual_host is not None:
+                _enter_virtual_host(settings.virtual_host)
         if os.geteuid() == 0:  # Otherwise all owners are one account, whose keys its commands may need.
             _replace_session_keyring()
         if parent.has_message_queues:
@@ -102,6 +97,18 @@ class ContainmentNamespaces:
     def prepare_thread(self) -> None:
         with linux.raise_capability(linux.CAP_SYS_ADMIN):
             linux.set_child_pid_namespace(self._pid_namespace)
+
+
+def _enter_virtual_host(host: VirtualHost) -> None:
+    try:
+        linux.bind_mount(host.hosts_file, "/etc/hosts")
+    except FileNotFoundError as error:  # A container's /etc/hosts can be the mount of a deleted file.
+        _logger.warning(
+            "commands get the machine's host name, because %r would not resolve: %s", host.name, error
+        )
+    else:
+        linux.unshare_namespaces(linux.CLONE_NEWUTS)
+        socket.sethostname(host.name)
 
 
 def _replace_session_keyring() -> None:
