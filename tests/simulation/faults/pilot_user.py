@@ -134,7 +134,10 @@ async def _purge_tasks(last_id: int, dispatcher: Dispatcher) -> None:
         """No simulated attempt writes a file. Only one whose end nobody has seen may name its two."""
         for path in paths:
             task_id, attempt, _ = path.rpartition("/")[2].split(".")
-            history = (await views.load_status(dispatcher.queue, int(task_id))).history
+            status = await views.find_status(dispatcher.queue, int(task_id))
+            if status is None and int(task_id) <= last_id:
+                continue  # Another copy of this call has checked and purged it meanwhile.
+            history = status.history
             [outcome] = [r.outcome for r in history if r.outcome.attempt_id.attempt == int(attempt)]
             if int(task_id) > last_id or outcome.exit_code is not None or outcome.kind == "exited":
                 raise ViolationError("true_result", f"no attempt wrote the output file {path}")
