@@ -82,3 +82,38 @@ None but the last was built.
   because a module of the name service may keep a descriptor's number.
 - A main process has the parent pid 0, as under `docker exec`.
 - The faster proof by seccomp's strict mode is gone. `cat` exits in a fraction of the time of a Python process.
+
+## Results
+
+`storm.py --static --count 20 --warm-up 0 --task-duration 600 --pause 0.7 --node-cpu-time` took 300 of 1,000 real nodes on a quiet machine of 32
+cores, alternately at `9c93b338` and `77f7410d`. Each value is the median of one run, and every gate passed. The later commit also has changes to
+the scheduler. The floor was 0.034 to 0.052 s. The vCPUs waited 24, 30 and 2 s for the host in the earlier commit's runs, and 2 to 6 s in the others.
+
+| | Before | After | Target |
+| --- | --- | --- | --- |
+| Start latency, s | 0.211, 0.200, 0.191; max 1.80 | 0.161, 0.164, 0.173; max 0.29 | 0.076: **missed** |
+| Of which kill and proof, s | 0.110, 0.105, 0.103 | 0.106, 0.106, 0.110 | |
+| Regrowth, s | 0.60, 0.59, 0.54 | 0.30, 0.32, 0.32 | 0.3: **just missed** |
+| A node's CPU time for a cycle, with its commands, ms | 64, 63, 60 | 37, 39, 39 | |
+| The same without commands, `cat` and other exited processes, ms | Not separable | 27, 30, 29 | 15: **missed** |
+| Tasks a second on 32 nodes | 12,777, 12,745, 13,794 | 14,630, 13,457, 13,973 | |
+
+Of the 29 ms, the supervisor has 13, the agent 11 and the keeper 0.6. The process for program lookups has 4, probably most of it for its one fork.
+
+Each change alone, as ms for a cycle with commands, on 18 of 24 nodes and four cores of an overloaded machine:
+
+| Commit | Three runs | Verdict |
+| --- | --- | --- |
+| Before the supervisor (`1df0d017`) | 112, 106, 132 | |
+| The supervisor (`07282e53`) | 80, 91, 87 | The whole measurable gain |
+| No log file for a silent rank (`93473a02`) | 73, 82, 93 | Noise here. The copier had used 10 ms of a single agent's 79 |
+| A takeover after 25 ms, and a quick one only behind a hung call (`d5c2cf92`) | 68, 88, 93 | Noise. Under `strace`, each start had cost a thread |
+| Fewer file calls (`1a637a0d`) | 81, 86, 87 | Noise |
+
+**A wrong guess:** that the forks were nearly all of the cost. They were 40%. In a profile, a cycle still makes about 3,000 calls in the agent and
+as many in the supervisor, with cold caches after each wake-up, and no function has more than a tenth. The prototype's 4 ms had no fence, spool,
+account, cgroup or leftover processes.
+
+**Open:** the kill and the proof take as long as before, and are two thirds of the latency. That step never forked, and now waits for the exit of
+`cat` instead of the strict mode. It has not been profiled on 1,000 nodes, so no limit of the machine is shown. Its two reads of `/proc` for
+each task and the early lookup of the next account are the first candidates.

@@ -73,27 +73,18 @@ def disable_fence():
 
 def miss_daemons():
     """Bug: the agent tracks only main processes, and reports a clean node without emptying the namespace."""
-    from nodelease.agent import deadlines
-    from nodelease.agent.effects import CloseContainment
     from nodelease.agent.handles.handle import Containment
+    from nodelease.agent.supervisor.init import Init
     from nodelease.agent.supervisor.reaper import Reaper
 
-    send = Containment.send
-
-    def send_without_closing(self, command):
-        if isinstance(command, CloseContainment):
-            self._loop.call_soon(self._on_end, self)
-        else:
-            send(self, command)
-
-    Containment.send = send_without_closing
-    Containment.release = lambda self: None  # The supervisor would otherwise kill the daemons.
+    unreleased_containments = []  # The supervisor would otherwise kill the daemons.
+    Containment.release = lambda self: unreleased_containments.append(self)
+    Init.kill = lambda self: setattr(self, "is_reaped", True)
     Reaper._group_orphans = lambda _: {}
-    deadlines.CLOSE_TIMEOUT_S = 600.0  # The kernel timer would otherwise kill the daemons.
 
 
 def mark_attempts_before_their_signal(log_line):
-    """Bug: the init marks every attempt as reclaimed, and its kill(-1) is delayed until they have exited.
+    """Bug: the supervisor marks every attempt as reclaimed, and signals them only after they have exited.
 
     It writes `log_line` to the agent's log between the two.
     """
