@@ -71,3 +71,6 @@ because launches stopped only at 90%. Archiving to `output_directory` by default
 loss of a machine, and a broken archive would still fill the store. Instead the share that limits a pilot's submissions also limits
 its launches, from 40% on. It counts only results, since a pilot that waited for the size of its queued tasks could never shrink.
 The margin to 50% covers the results in the log, which are counted at the next snapshot.
+
+A review found that a fixed 40% let one user stop the pilots of others: queued tasks may fill 50% of the store, and 1% of results, or 0.05%
+for a user with 20 pilots, then waited for a purge. The limit is now 55% minus the pilot's share, and at least 40%.

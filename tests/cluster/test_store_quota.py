@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import time
 
 import pytest
 
@@ -102,7 +103,14 @@ def test_pilots_divide_their_users_share_only_in_the_reserve():
 
 def test_only_a_large_share_of_stored_results_stops_tasks_early():
     assert may_start_tasks(0.39, 0.39, 100) and may_start_tasks(0.89, 0.004, 2)
-    assert not may_start_tasks(0.41, 0.004, 3) and not may_start_tasks(0.91, 0.0, 1)
+    assert not may_start_tasks(0.41, 0.06, 3) and not may_start_tasks(0.55, 0.004, 3)
+    assert not may_start_tasks(0.91, 0.0, 1)
+
+
+def test_accepted_queue_stops_no_pilot_with_few_results():
+    """Any one user may fill half of the store with queued tasks."""
+    assert not get_refusal(require_pilot_share, 0.5, 0.5, 1)
+    assert may_start_tasks(0.5, 0.04, 1) and may_start_tasks(0.5, 0.002, 20)
 
 
 @pytest.mark.slow
@@ -114,8 +122,7 @@ def test_results_without_an_archive_do_not_block_another_user(start_cluster):
         admin.submit_tasks("p", [command] * TASK_COUNT, working_directory="/")
 
         def is_waiting_for_space():
-            tasks = admin.list_tasks("p", state="queued")
-            return tasks and "purge finished tasks" in admin.get_task("p", tasks[-1].id).explanation
+            return "purge finished tasks" in (admin.get_task("p", TASK_COUNT).explanation or "")
 
         wait_until(is_waiting_for_space, 120, "the tasks to wait for space")
         with create_client("nobody") as second:
@@ -124,8 +131,9 @@ def test_results_without_an_archive_do_not_block_another_user(start_cluster):
             assert second.wait_for_tasks("small", timeout_s=60).counts["succeeded"] == 1
             wait_for_acceptance(second.submit_job, ["true"], **JOB_OPTIONS)
 
-        def purge_and_check_end():
-            admin.purge_tasks("p", None)
-            return not admin.list_tasks("p", state="queued")
+        def purge_and_count():
+            return admin.purge_tasks("p", None).counts["queued"]
 
-        wait_until(purge_and_check_end, 180, "the start of the remaining tasks")
+        while queued_count := purge_and_count():
+            wait_until(lambda: purge_and_count() < queued_count, 120, "a start after the purge")
+            time.sleep(1)  # Each purge writes a snapshot, which takes the tasks' CPU time.

@@ -57,11 +57,12 @@ def test_no_task_starts_while_the_store_is_almost_full(monkeypatch):
     harness = Harness()
     harness.submit(create_task(1, 20))
     harness.run_for(1)
-    service = AsyncMock(get_dispatcher=lambda: harness.pilot.core.dispatcher)
+    service = AsyncMock(get_dispatcher=lambda: harness.pilot.core.dispatcher, renewal=None)
+    service._config.store_quota_mb, log = 16, AsyncMock(unarchived_result_byte_count=0)
     for usage_fraction in (0.91, 0.89):
         service._store_client.get_usage_fraction.side_effect = [usage_fraction, asyncio.CancelledError]
         with contextlib.suppress(asyncio.CancelledError):
-            asyncio.run(PilotService._monitor_store_usage(service))
+            asyncio.run(PilotService._monitor_store_usage(service, log))
         if not harness.grants:
             harness.grant()
         harness.run_for(2)

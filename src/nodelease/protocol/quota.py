@@ -8,8 +8,9 @@ MAX_STORE_USAGE_FRACTION = 0.6
 MAX_LARGE_SHARE_USAGE_FRACTION = 0.5
 MAX_SMALL_SHARE = 0.01
 MAX_LAUNCH_USAGE_FRACTION = 0.9  # Above it no task starts, because each one adds its result to the store.
-# Above it, no task of a pilot with a large share of stored results starts. It leaves room for the results
-# that are not counted yet, so that they block nobody's submission.
+# A pilot with a large share of stored results starts no task above the first minus that share, or above the
+# second if that is higher. So its uncounted results block no submission, and others' queues do not stop it.
+MAX_RESULT_USAGE_FRACTION = 0.55
 MAX_LARGE_RESULT_USAGE_FRACTION = 0.4
 LAUNCH_USAGE_INTERVAL_S = 0.5
 MAX_STORE_USAGE_AGE_S = 0.1  # Short, so that a flood cannot fill the rest between two readings.
@@ -17,10 +18,9 @@ MAX_STORE_USAGE_AGE_S = 0.1  # Short, so that a flood cannot fill the rest betwe
 
 def may_start_tasks(store_usage_fraction: float, result_share: float, pilot_count: int) -> bool:
     """`result_share` is the size of the pilot's results that no archive has taken, divided by the quota."""
-    is_large = result_share * pilot_count > MAX_SMALL_SHARE
-    return store_usage_fraction <= (
-        MAX_LARGE_RESULT_USAGE_FRACTION if is_large else MAX_LAUNCH_USAGE_FRACTION
-    )
+    if (share := result_share * pilot_count) <= MAX_SMALL_SHARE:
+        return store_usage_fraction <= MAX_LAUNCH_USAGE_FRACTION
+    return store_usage_fraction <= max(MAX_RESULT_USAGE_FRACTION - share, MAX_LARGE_RESULT_USAGE_FRACTION)
 
 
 def require_store_space(store_usage_fraction: float) -> None:

@@ -48,7 +48,7 @@ def explain_wait(dispatcher: Dispatcher, entry: Entry, task_id: int) -> str:
         return (
             f"the store is above {MAX_LAUNCH_USAGE_FRACTION:.0%} of store_quota_mb, or above "
             f"{MAX_LARGE_RESULT_USAGE_FRACTION:.0%} with many results of this pilot; purge finished tasks, "
-            "or ask an administrator to raise the quota or to set archive_directory"
+            "or ask an administrator to raise the quota; archive_directory takes only later results"
         )
     if not dispatcher.has_capacity_for(entry.shape):
         size = f"slots={spec.slots}, memory_mb={spec.memory_mb} and gpus={spec.gpus}"
