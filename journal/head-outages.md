@@ -28,7 +28,9 @@ check, for at most `outage_limit_s`. The pilot revokes the permit of a silent no
 lease down only from then. Without a fault, nothing touches the file system but one `mkdir` when a pilot's process starts.
 
 - **A check is `mkdir` and `rmdir`, and a revocation makes that directory non-empty.** Testing for a marker file would be unsafe,
-  because an NFS client caches a missing name for up to a minute. Only the server can answer a removal. This was not run on NFS or Lustre.
+  because an NFS client caches a missing name for up to a minute. Only the server can answer a removal. On NFS 4.2 with two caches, the node's
+  next check failed after each of 49 revocations, a restore and a deletion. A check that precedes the pilot's `mkdir` does cache that absence,
+  which only denies the permit for a while. Lustre was not tried.
 - **A missing mount is safe.** The node creates no parent directory, so it has no permit, and the pilot's revocation fails.
 - **A restore** forgets grants, so its pilot deletes the permits of all earlier generations at once. The model in the tests first
   lacked that step, and the test of a restore beside a partitioned node found the overlap.
@@ -73,3 +75,9 @@ Ten nodes of two slots ran tasks of 0.3 s, beside one request a second for three
 | --- | --- | --- | --- |
 | Before | 52.9 | 10.8 | 6 of 14 |
 | After | 51.0 | 48.0 | 14 of 14 |
+
+## Review
+
+An independent reading found no overlap of attempts within the assumptions, of which two were unstated: the order of an upgrade, and one
+`output_directory` that loses no acknowledged change. Of 24 faults planted in these changes and in the leadership's, the tests on virtual time
+missed 9, among them a failed revocation that counts as complete and an agent that ignores a failed check. Each now has a test.

@@ -55,6 +55,13 @@ def test_permit_extends_an_unexpired_lease_from_the_start_of_its_check(answered_
     assert [each.kill_at_s for each in effects if isinstance(each, SetKillTimer)] == expected_times_s
 
 
+def test_permit_of_another_epoch_extends_no_lease():
+    driver = Driver([GRANT, PERMITTING_ATTACH, LAUNCH, 20.0, TIMER])
+    [check] = driver.select_effects(CheckLeasePermit)
+    effects = driver.fence.handle_lease_permit(replace(check, epoch=check.epoch - 2), 21.0)
+    assert not any(isinstance(effect, SetKillTimer) for effect in effects)
+
+
 def test_node_of_a_pilot_that_revokes_no_permit_checks_none():
     assert not Driver([GRANT, ATTACH, LAUNCH, 20.0, TIMER]).select_effects(CheckLeasePermit)
 

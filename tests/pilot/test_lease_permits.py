@@ -1,10 +1,17 @@
 """The permits with which nodes extend their own leases, on a real file system."""
 
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 
+from nodelease.agent.effects import CheckLeasePermit
+from nodelease.agent.lease_permits import PermitChecker
 from nodelease.directory_markers import write_site_id
 from nodelease.lease_permits import LeasePermits
+from nodelease.pilot.driver import PilotDriver
 from nodelease.protocol.identifiers import GENERATION_SHIFT
+from tests.agent.harness import wait_until
 
 RESTORED_EPOCH = (1 << GENERATION_SHIFT) + 5
 
@@ -56,3 +63,30 @@ def test_machine_without_the_mount_neither_has_nor_revokes_a_permit(tmp_path):
     with pytest.raises(FileNotFoundError):
         permits.revoke_permit("a", 5)
     assert not has_permit(permits, "a", 5)
+
+
+def test_agent_reports_only_an_unrevoked_permit(permits, tmp_path):
+    async def check_permits():
+        permitted_checks = []
+        checker = PermitChecker("a", str(tmp_path), permitted_checks.append)
+
+        def start_second_check():
+            checker.start_check(CheckLeasePermit("queue", 6, 0.0))  # Ignored while the first one runs.
+            return permitted_checks
+
+        checker.start_check(CheckLeasePermit("queue", 5, 0.0))
+        return (await wait_until(start_second_check))[0].epoch
+
+    permits.revoke_permit("a", 5)
+    assert asyncio.run(check_permits()) == 6
+
+
+@pytest.mark.parametrize("is_opened", [False, True])
+def test_pilot_records_no_change_of_permits_that_has_failed(is_opened):
+    driver, dispatcher = AsyncMock(), Mock(unrevoked_sessions=[Mock()])
+    driver.wait_until.side_effect = [None, None, None, TimeoutError]
+    driver._open_permit_generation.return_value, driver._revoke_permit.return_value = is_opened, False
+    with pytest.raises(TimeoutError):
+        asyncio.run(PilotDriver._revoke_permits(driver, dispatcher))
+    assert dispatcher.record_opened_generation.called == driver._revoke_permit.called == is_opened
+    assert not dispatcher.record_revoked_permit.called

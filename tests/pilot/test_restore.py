@@ -2,6 +2,7 @@ import pytest
 
 from nodelease.pilot import views
 from nodelease.pilot.core import SKIPPED_IDS_PER_GENERATION
+from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.queue.records import Skipped
 from nodelease.pilot.queue.selections import create_finish_check
@@ -11,7 +12,7 @@ from nodelease.protocol.errors import NotFoundError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.protocol.tasks import TaskSelection
 from tests.pilot.calls import submit_tasks
-from tests.pilot.harness import Harness, create_task
+from tests.pilot.harness import Harness, Node, create_task
 from tests.pilot.memory_storage import MemoryStorage, Site
 
 
@@ -56,6 +57,24 @@ def test_restored_task_waits_for_the_lease_of_a_partitioned_node():
     harness.start_incarnation()
     harness.run_until(lambda: harness.starts)
     assert not harness.nodes["n0"].processes
+
+
+@pytest.mark.parametrize("is_attempt_logged", [False, True])
+def test_restored_task_waits_while_the_former_permits_cannot_be_deleted(monkeypatch, is_attempt_logged):
+    harness = Harness()
+    harness.submit(create_task(1000))
+    backup = list(harness.batches)
+    harness.grant("n0")
+    harness.run_for(3)
+    harness.nodes["n0"].is_partitioned = True
+    harness.starts.clear()
+    monkeypatch.setattr(Dispatcher, "record_opened_generation", lambda _: None)
+    monkeypatch.setattr(Node, "has_permit", lambda *_: True)
+    restore_queue(harness, harness.batches if is_attempt_logged else backup)
+    harness.grant("n1")
+    harness.run_until(lambda: not harness.nodes["n0"].processes)
+    assert (harness.queue.get_state(1) == "running", harness.starts) == (is_attempt_logged, [])
+    harness.run_until(lambda: harness.starts)
 
 
 def test_outcome_from_before_a_restore_does_not_block_its_attempt_id():

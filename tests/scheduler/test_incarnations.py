@@ -111,10 +111,11 @@ def test_release_applies_although_renewals_are_rarer_than_the_node_timeout():
         assert replace_isolated_process(ledger, pilot, release) != is_applied
 
 
-def start_pilot_beside_second_host(silent_hosts):
-    """The pilot's process on "host" then renews no more. The caller may change `silent_hosts`."""
-    cluster = Cluster(1)
-    cluster.start_pilot("a", 1)
+def start_pilot_beside_second_host(silent_hosts, pilot_names="a"):
+    """The pilots' processes on "host" then renew no more. The caller may change `silent_hosts`."""
+    cluster = Cluster(len(pilot_names))
+    for name in pilot_names:
+        cluster.start_pilot(name, 1)
     timeouts = replace(cluster.config.timeouts, pilot_lease_s=PILOT_LEASE_S)
     cluster.config = replace(cluster.config, timeouts=timeouts)
     cluster.elect_leader()
@@ -157,3 +158,11 @@ def test_host_that_misses_one_probe_keeps_its_pilot():
     cluster.advance_time(1.3)
     silent_hosts.clear()
     assert "no renewal" in measure_replacement(cluster)[1]
+
+
+def test_paused_daemon_of_a_host_moves_no_pilot_while_another_pilot_renews_there():
+    cluster = start_pilot_beside_second_host({"host"}, "ab")
+    for _ in range(10 * int(PILOT_LEASE_S - 1)):
+        cluster.send_as_pilot("b", Renew(0.0, 1))
+        cluster.advance_time(0.1)
+    assert not any(event.kind == "process_ended" for event in cluster.scheduler.ledger.events)

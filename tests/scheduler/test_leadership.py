@@ -119,6 +119,21 @@ def test_time_of_resignation(counts, options, expected_time_s):
     assert find_resignation_time(counts, **options)[0] == expected_time_s
 
 
+def test_long_commits_need_a_rival_that_has_measured_since_they_were_noticed():
+    decision = LeadershipDecision("a")
+    decision.set_role("leader")
+    for started_at_s in (0.0, 3.0):
+        decision.record_commit(3.0, started_at_s)
+    resignations = []
+    for now_s, answered_at_s in [(6.0, 5.0), (6.25, 5.5), (6.5, 6.5)]:
+        rival = ReplicaReport(now_s, 100, can_lead=True, answered_times_s={"a": answered_at_s})
+        decision.record_reports({"b": rival}, now_s)
+        decision.start_measurement(now_s)
+        decision.finish_measurement(PeerCounts(100, 0))
+        resignations.append(bool(decision.compare_replicas(now_s)))
+    assert resignations == [False, False, True]
+
+
 def test_short_faults_of_different_parts_are_not_added():
     decision = LeadershipDecision("a")
     decision.set_role("leader")

@@ -244,6 +244,15 @@ def test_node_is_free_while_clients_wait_for_its_log(cluster, kind, is_revoked, 
     assert (run.state, run.ranks[0].output_error) == ("succeeded", error or None)
 
 
+def test_exit_of_another_command_does_not_complete_a_log(cluster):
+    run_id, [name] = cluster.start_run("job", 1)
+    report = report_pending_exit(cluster, name, 0)
+    report = replace(report, pending_exit=None, exit_code=0, command_epoch=report.command_epoch + 2)
+    cluster.scheduler.handle_agent_message(name, report, cluster.now_s)
+    run = cluster.get_run(run_id)
+    assert (run.state, run.ranks[0].output_error) == ("succeeded", "in progress")
+
+
 @pytest.mark.parametrize("restarts", [0, 1])
 @pytest.mark.parametrize("is_disconnected", [False, True])
 def test_silent_node_keeps_its_pending_exit(cluster, restarts, is_disconnected):
