@@ -55,8 +55,6 @@ Each was checked for a loss of data or a false answer.
 
 - **`pkill -s 0` in a task** signals the same user's other tasks, whose results then show that signal, as after `kill -- -1`. A fix needs
   [a process for each start](bugs/tasks-share-a-session.md).
-- **A dependent's `ESTALE`** is an error of its own read, and the published result is intact. A script that ignores failed reads misses that input, as after any I/O error. A complete fix
-  needs every parent's node at each launch, also after a failover, and a network file system to test it on. It was [not built](bugs/dependent-gets-estale.md).
 - **A last attempt that waits** is `queued`, and `task show` names the cause.
 - **A refusal that "counts too few nodes" on a starved host** counts those that proved to be empty in time, or 0 if the leader ran only after the last
   start. No other node could have been had by the deadline, so the count is true, and the manual now defines it.

@@ -62,6 +62,5 @@ the fix and none with it. If the task itself creates `DIR`, none failed either w
 ## ESTALE on the parent's own node
 
 On a network file system, 3 of about 1,500 dependents failed, each on the machine of its parent. That kernel still had the result under the attempt's
-name. The lookup of the published name must move the entry, and gives up with ESTALE while a sibling changes the staging directory. A launch now names
-the results of its parents among the node's latest 256, and the init opens each until that error ends, for at most 1 s. This has unit tests only. It
-covers neither a reader without `after` nor a parent from before a pilot's failover.
+name. The lookup of the published name must move the entry, and gives up with ESTALE while a sibling changes the staging directory. The options and the fix are
+[in their own entry](bugs/dependent-gets-estale.md).

@@ -1,15 +1,43 @@
-# A dependent gets ESTALE on its parent's result (open)
+# A dependent gets ESTALE on its parent's result
 
-- **Found by** the promise check, once, with seed 3461029183 of the contended load. It has not been reproduced.
-- **Cause:** a kernel that still caches the result under its attempt's name can refuse the lookup of the new name. A launch revalidates
-  only the latest 256 results that the same agent has written.
-- **Fixed in part:** a new pilot incarnation used to know none of them. It now looks up the nodes of the latest 10,000 results, which
-  delays its start by at most 2 s.
-- **Not fixed:** an older parent, or one under another agent on the same kernel. Revalidating every parent would cost a launch a round
-  trip for each. Readers outside the pilot still depend on their mount options.
-- **A wrong result is possible:** a glob omits a path whose lookup fails. That follows from the shell's rules, and was not observed: 600
-  results on bindfs, renamed behind its cache, gave no ESTALE.
-- **Not tried:** an attempt's directory in `DIR` itself. The kernel should need no lock to move an entry within one parent. That changes the
-  layout that agents of 0.5.0 create.
-- **Tests:** `test_successor_revalidates_a_result_on_the_node_that_wrote_it`. `test_old_result_is_revalidated_on_the_node_that_wrote_it`
-  shows the remaining gap, and is expected to fail.
+## Problem
+
+The promise check found it with seed 3461029183 of the contended load. A kernel that caches a result under its attempt's name must move that
+entry at the first lookup of `DIR/ID`. `__d_unalias` gives up with ESTALE if it cannot take the mount's rename mutex or the former parent's
+lock at once, and each start of a sibling holds that lock. A glob hides the error. On Linux 6.1 with its NFS 4.2 server and two mounts, beside a
+process that changed the staging directory, `glob("DIR/*/rows")` returned 123 of 300 results. After the launch's revalidation it returned 300.
+
+The first fix named a node's latest 256 results in every launch of a dependent, for an hour, and a successor looked up 10,000 results.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Stage the attempt in `DIR` itself, since a move within one parent needs no lock | `pathlib`'s `glob("*/rows")` matches hidden directories, and would read partial output |
+| The node evicts the entry | No unprivileged call does that |
+| Each dependent opens every parent | N x M opens for a barrier |
+| The node looks its results up once they are published | By then it can have another owner or a new agent, and only the task's user may read `DIR` |
+| A stored bitmap for each node of the results that no dependent has needed yet | It grows with the queue, and a launch also needs each path without I/O |
+| **A stored list for each node, which later launches keep short** | |
+
+## Decision
+
+A success adds its result to its node's list, which snapshots store. A launch names the listed results between its first and last parent,
+and does not start without them. A launch with a result directory also names two others, for which it waits at most 1 s. The outcome says
+whether all lookups were answered, and only then does the pilot remove them. So a list stays short (at most three times the node's slots in the tests' model), a barrier repeats
+only that list in its first wave, and a task with neither `after` nor a result directory pays nothing. A removal is not logged: a successor
+repeats the lookups since the last snapshot.
+
+- The two others may be of any directory. Otherwise a campaign with a directory for each stage would keep a wave of results for each.
+- An ESTALE that lasts for 1 s now fails the start as the node's error. The command used to start anyway, and all paths shared that second.
+- A request to a running worker had skipped every revalidation.
+- An absence is looked up again after its directory was opened, because the node's own check for `DIR/ID` has cached it.
+
+## Limits
+
+The pilot knows only the node that recorded the success. It does not know another agent on that kernel, a machine where someone has read
+the attempt's directory, the first writer of a result that a restore has forgotten, or results in a snapshot of release 0.5.0. An agent of
+that release confirms no lookup, so its list grows until it is upgraded. The NFS check ([check_nfs.py](../../tests/pilot/check_nfs.py)) runs the
+pilot's and the agent's functions in one process, and no cluster. Lustre was not tried, and the two added lookups were not timed.

@@ -11,11 +11,13 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from nodelease.protocol.attempts import AttemptId, Cancel
+from nodelease.protocol.attempts import AttemptId, Cancel, Launch
 from nodelease.protocol.errors import NodeleaseError
+from nodelease.protocol.message import Command
 from nodelease.results.directories import STAGING_VARIABLE, publish_attempt
 from nodelease.results.publication import PublicationReply, PublicationRequest
 from tests.agent.harness import AGENT_SCRIPT, CURRENT_USER, open_site, wait_until
+from tests.agent.test_oom_kills import WORKER_PROGRAM
 
 # A squashed root creates files, but cannot give them away.
 SQUASHED_ROOT_SCRIPT = """
@@ -30,6 +32,13 @@ def record_open(event, arguments):
     if event == "open" and str(arguments[0]).endswith("/results"):
         open(f"{arguments[0]}/opened", "w").close()
 sys.addaudithook(record_open)
+"""
+STALE_OPEN_SCRIPT = """
+import errno, sys
+def fail_open(event, arguments):
+    if event == "open" and str(arguments[0]).endswith("/stale"):
+        raise OSError(errno.ESTALE, "Stale file handle")
+sys.addaudithook(fail_open)
 """
 # It logs each fsync. That of task 2 fails, and that of task 3 waits for the file `resumed`.
 RECORDED_SYNC_SCRIPT = """
@@ -162,3 +171,27 @@ def test_node_opens_stale_directories_before_it_starts_a_task(tmp_path):
 
     (tmp_path / "results").mkdir()
     asyncio.run(run_task())
+
+
+@pytest.mark.parametrize("is_worker", [False, True], ids=["task", "worker"])
+def test_task_does_not_start_while_a_parent_is_stale(is_worker):
+    async def run_tasks():
+        async with open_site() as site:
+            await site.start_daemon("-c", STALE_OPEN_SCRIPT + AGENT_SCRIPT, site.directory, CURRENT_USER)
+            pilot, outcomes = await site.grant_to_pilot(1), []
+            argv, request = (
+                ((sys.executable, "-c", WORKER_PROGRAM), b"true") if is_worker else (("true",), None)
+            )
+            command = Command(argv, str(site.work_directory), worker_request=request)
+            cases = [((), ()), (("/stale",), ()), (("/", "/stale"), ("/stale",)), (("/",), ())]
+            for task_id, (stale, optional) in enumerate(cases, 1):
+                launch = Launch(pilot.create_authority(), AttemptId(task_id, 1), command)
+                pilot.send(
+                    msgspec.structs.replace(launch, stale_directories=stale, optional_directories=optional)
+                )
+                outcomes.append(await pilot.receive_outcome(task_id))
+            return [
+                (each.exit_code, "Stale" in each.node_error, each.is_revalidated) for each in outcomes[1:]
+            ]
+
+    assert asyncio.run(run_tasks()) == [(127, True, False), (0, False, False), (0, False, True)]

@@ -14,7 +14,7 @@ from nodelease.pilot.queue.records import Admitted
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.attempts import Authority
 from nodelease.protocol.tasks import Submission, TaskSpec
-from nodelease.results import directories as result_directories
+from nodelease.results import directories
 from tests.pilot.harness import Harness, Node, create_task
 from tests.pilot.test_publisher import InProcessPublisher, MemoryStore, append_success, append_tasks
 
@@ -76,25 +76,28 @@ def test_dependent_gets_the_results_of_its_parents_that_its_own_node_has_written
     assert list_directories("node") == (str(tmp_path), f"{tmp_path}/2", f"{tmp_path}/3")
     assert all(map(os.path.isdir, list_directories("node")))
     assert list_directories("other") == (str(tmp_path),)
-    queue.recent_publications.remove_expired(recent_publications.NODE_RETENTION_S)
-    assert list_directories("node") == ()
 
 
 @pytest.mark.parametrize(
-    ("error_number", "duration_s", "expected_count"),
-    [(errno.ESTALE, 600, 4), (errno.ESTALE, 0, 1), (errno.ENOENT, 600, 1)],
+    ("error_numbers", "expected_paths", "is_answered"),
+    [
+        ([errno.ESTALE] * 3, ["/dev/shm"] * 4, True),
+        ([errno.ENOENT], ["/dev/shm", "/dev", "/dev/shm"], True),  # That absence may be a cached one.
+        ([errno.EACCES], ["/dev/shm"], True),
+        ([errno.EIO], ["/dev/shm"], False),
+    ],
 )
-def test_stale_directory_is_opened_again(tmp_path, monkeypatch, error_number, duration_s, expected_count):
+def test_stale_directory_is_opened_again(monkeypatch, error_numbers, expected_paths, is_answered):
     paths, open_file = [], os.open
 
-    def fail_three_times(path, flags):
+    def fail_first_calls(path, flags):
         paths.append(path)
-        if len(paths) <= 3:
-            raise OSError(error_number, os.strerror(error_number))
+        if len(paths) <= len(error_numbers):
+            raise OSError(error_numbers[len(paths) - 1], "planted")
         return open_file(path, flags)
 
-    monkeypatch.setattr(result_directories, "STALE_RETRY_DURATION_S", duration_s)
+    monkeypatch.setattr(directories, "STALE_RETRY_DURATION_S", 600)
     with monkeypatch.context() as patch:
-        patch.setattr(os, "open", fail_three_times)
-        result_directories.revalidate_directories([tmp_path])
-    assert paths == [tmp_path] * expected_count
+        patch.setattr(os, "open", fail_first_calls)
+        result = directories.revalidate_directories(["/dev/shm"])
+    assert (paths, result) == (expected_paths, is_answered)

@@ -10,17 +10,24 @@ import msgspec
 import pytest
 
 from nodelease.pilot import views
+from nodelease.pilot.dispatch.free_slots import create_launch
 from nodelease.pilot.dispatch.node_health import NodeHealth
 from nodelease.pilot.publisher import Publisher
-from nodelease.pilot.queue.recent_publications import NODE_RESULT_COUNT
-from nodelease.pilot.queue.records import Cancelled, Purged
+from nodelease.pilot.queue.records import Admitted, Cancelled, Purged
 from nodelease.pilot.queue.task_queue import TaskQueue
-from nodelease.protocol.attempts import AttemptId, Outcome
+from nodelease.protocol.attempts import AttemptId, Authority, Outcome
 from nodelease.protocol.errors import NotFoundError
+from nodelease.protocol.tasks import Submission, TaskSpec
 from nodelease.results.directories import format_marker_suffix, publish_attempt
 from nodelease.results.publication import PublicationRequest
 from nodelease.results.publisher_process import PublisherProcess
-from tests.pilot.test_publisher import InProcessPublisher, MemoryStore, append_success, fail_listing
+from tests.pilot.test_publisher import (
+    InProcessPublisher,
+    MemoryStore,
+    append_success,
+    append_tasks,
+    fail_listing,
+)
 
 
 @pytest.fixture
@@ -109,25 +116,20 @@ def test_reply_after_the_timeout_counts(tmp_path, monkeypatch):
     assert queue.get_state(1) == "succeeded"
 
 
-def test_successor_revalidates_a_result_on_the_node_that_wrote_it(staged_pilot, tmp_path):
+def test_successor_revalidates_an_old_result_on_the_node_that_wrote_it(staged_pilot, tmp_path):
     publisher, queue, records = staged_pilot
-    asyncio.run(publisher.publish_new_attempts())
-    successor_queue, store = TaskQueue(), publisher._storage
-    successor_queue.replay(records + queue.take_records())
-    asyncio.run(Publisher(store, store, successor_queue, "p-a", InProcessPublisher()).recover())
-    assert successor_queue.recent_publications.list_node_results("node", [(1, 1)]) == (f"{tmp_path}/out/1",)
-
-
-@pytest.mark.xfail(
-    raises=AssertionError,
-    reason="a launch revalidates only the latest `NODE_RESULT_COUNT` results of its node",
-)
-def test_old_result_is_revalidated_on_the_node_that_wrote_it(staged_pilot, tmp_path):
-    publisher, queue, _ = staged_pilot
-    for _ in range(NODE_RESULT_COUNT):
+    for _ in range(256):
         append_success(queue, str(tmp_path / "out/.attempts-p"))
-    asyncio.run(publisher.write_batch(queue.take_records()))
-    assert queue.recent_publications.list_node_results("node", [(1, 1)]) == (f"{tmp_path}/out/1",)
+    asyncio.run(publisher.write_batch(batch := queue.take_records()))
+    asyncio.run(publisher.publish_new_attempts())
+    successor_queue = TaskQueue()
+    successor_queue.replay(records + batch + queue.take_records())
+    append_tasks(successor_queue, Submission(key="k", tasks=[TaskSpec(command=("true",), after=(1,))]))
+    successor_queue.append(Admitted(258))
+    launch = create_launch(
+        Authority(1, b"", 1, 1), successor_queue.tasks[258], successor_queue, "node", "p-a"
+    )
+    assert (launch.stale_directories, launch.optional_directories) == ((f"{tmp_path}/out/1",), ())
 
 
 def test_refused_rename_fails_the_attempt_at_the_timeout(staged_pilot, tmp_path, monkeypatch):

@@ -30,8 +30,6 @@ from nodelease.results.publisher_process import PublisherPool
 LIST_NAME = "staging_directories"  # Of log format versions 1 to 3, until their successes are published.
 RECENT_LIST_NAME = "recent_staging_directories"  # For a successor's `RecentPublications`.
 MAX_STORED_RECENT_COUNT = 1000
-RECOVERED_RESULT_COUNT = 10_000  # The latest results, whose nodes a successor looks up.
-RECOVERY_TIMEOUT_S = 2.0  # For that lookup, which may read the archive.
 MAX_REQUEST_ATTEMPT_COUNT = 50  # So that a slow file system still answers within `REPLY_TIMEOUT_S`.
 RETRY_INTERVAL_S = 2.0
 MAX_RETRIED_ATTEMPT_COUNT = 1000  # In one interval.
@@ -98,9 +96,6 @@ class Publisher:
         recent_directories = await load_value(self._storage, RECENT_LIST_NAME, list[str]) or []
         for directory in (*former_directories, *recent_directories):
             queue.recent_publications.add_tasks(directory, 1, queue.next_id, read_clock_s())
-        if former_directories or recent_directories:
-            with contextlib.suppress(TimeoutError, NodeleaseError):
-                await asyncio.wait_for(self._recover_node_results(), RECOVERY_TIMEOUT_S)
         for task in queue.unfinished_tasks.values():
             if task.is_staged:
                 self._add_staged_task(task)
@@ -109,17 +104,6 @@ class Publisher:
             self._has_former_list, self._unlisted_directories = True, former_directories
             queue.unlisted_stop_id = queue.next_id
             await self._publish_staged_attempts(None)
-
-    async def _recover_node_results(self) -> None:
-        queue, index = self._queue, max(0, len(self._queue.finished_ids) - RECOVERED_RESULT_COUNT)
-        while index < len(queue.finished_ids):
-            index, items = await queue.finished_ids.read_items(index, RECOVERED_RESULT_COUNT)
-            index += len(items)
-            for task_id in items:
-                task = await views.find_status(queue, task_id) if isinstance(task_id, int) else None
-                if task and task.phase == "succeeded" and STAGING_VARIABLE in task.entry.spec.environment:
-                    self._add_node_result(task)
-                await queue.source.yield_control()
 
     async def require_writable_directory(self, staging_directory: str) -> None:
         request = PublicationRequest(checked_directory=staging_directory)
@@ -217,13 +201,6 @@ class Publisher:
         self._new_attempts.setdefault(attempt.staging_directory, []).append(attempt)
         self._has_new_attempts.set()
         self._queue.recent_publications.add_tasks(attempt.staging_directory, task.id, task.id, read_clock_s())
-        self._add_node_result(task)
-
-    def _add_node_result(self, task: TaskStatus) -> None:
-        directory, name = task.entry.spec.environment[STAGING_VARIABLE], task.entry.get_original_id(task.id)
-        self._queue.recent_publications.add_result(
-            task.history[-1].node, task.id, directory, name or task.id, read_clock_s()
-        )
 
     async def _publish_staged_attempts(self, wait_for_commit: CommitWaiter | None) -> None:
         """Publish what earlier incarnations left. Without `wait_for_commit`, every success is committed."""

@@ -134,6 +134,7 @@ class Outcome(Part, frozen=True):
     kill_reason: str = ""
     marker_suffix: str = ""  # That of the `ResultTarget`, if the node has created a marker.
     is_interrupted: bool = False  # Of a rank, as in `NodeReport`.
+    is_revalidated: bool = False  # The node has looked up all `stale_directories` of the `Launch`.
 
     @property
     def output_error(self) -> str:

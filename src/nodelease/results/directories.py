@@ -129,7 +129,8 @@ def publish_attempt(
         try:
             _rename_attempt(recorded_path, target_path, marker_suffix, receipt)
         except OSError:
-            revalidate_directories(reversed(recorded_path.parents))
+            with contextlib.suppress(OSError):
+                revalidate_directories(reversed(recorded_path.parents))
             if _is_published(recorded_path, target_path, marker_suffix, receipt):
                 return False
             _rename_attempt(recorded_path, target_path, marker_suffix, receipt)
@@ -143,24 +144,38 @@ def publish_attempt(
     return True
 
 
-def revalidate_directories(directories: Iterable[Path | str]) -> None:
-    """An NFS client remembers that a name was absent, until it opens the directory of that name again.
+def revalidate_directories(directories: Iterable[Path | str]) -> bool:
+    """Return whether the file system has answered each lookup, if only with an absence or a denial.
+
+    An NFS client remembers that a name was absent, until it opens the directory of that name again.
 
     A kernel that still caches a published result under its attempt's name has to move that entry. It returns
-    ESTALE instead while another attempt changes the staging directory, and one success settles it.
+    ESTALE instead while another attempt changes the staging directory, and one success settles it. Raise
+    that error if it lasts for `STALE_RETRY_DURATION_S`.
     """
-    deadline_s = time.monotonic() + STALE_RETRY_DURATION_S
+    error_numbers = set()
     for directory in directories:
-        while _is_stale(directory) and time.monotonic() < deadline_s:
+        if (error_number := _open_directory(directory)) == errno.ENOENT:
+            _open_directory(os.path.dirname(directory))
+            error_number = _open_directory(directory)
+        error_numbers.add(error_number)
+    return error_numbers <= {0, errno.ENOENT, errno.ENOTDIR, errno.EACCES}
+
+
+def _open_directory(directory: Path | str) -> int | None:
+    """Return the errno, or 0."""
+    deadline_s = time.monotonic() + STALE_RETRY_DURATION_S
+    while True:
+        try:
+            os.close(os.open(directory, os.O_RDONLY | os.O_DIRECTORY))
+        except OSError as error:
+            if error.errno != errno.ESTALE:
+                return error.errno
+            if time.monotonic() >= deadline_s:
+                raise
             time.sleep(_STALE_RETRY_INTERVAL_S)
-
-
-def _is_stale(directory: Path | str) -> bool:
-    try:
-        os.close(os.open(directory, os.O_RDONLY | os.O_DIRECTORY))
-    except OSError as error:
-        return error.errno == errno.ESTALE
-    return False
+        else:
+            return 0
 
 
 def _is_published(recorded_path: Path, target_path: Path, marker_suffix: str, receipt: bytes) -> bool:

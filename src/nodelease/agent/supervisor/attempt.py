@@ -50,6 +50,7 @@ class Attempt(Struct, eq=False):
     kill_reason: str = ""
     saved_s: float = 0.0
     is_directory_missing: bool = False
+    is_revalidated: bool = False
 
     @property
     def time_out_at_s(self) -> float:
@@ -87,6 +88,7 @@ class Attempt(Struct, eq=False):
             is_interrupted=self.is_interrupted,
             saved_s=min(self.saved_s, self.duration_s),
             is_directory_missing=self.is_directory_missing,
+            is_revalidated=self.is_revalidated,
             marker_suffix=self.start.result_target.marker_suffix if self.start.result_target else "",
         )
 

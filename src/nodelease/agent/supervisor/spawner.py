@@ -19,12 +19,11 @@ from nodelease.agent.containment.process_table import ProcessTable
 from nodelease.agent.effects import StartProcess
 from nodelease.agent.supervisor.call_threads import Call, CallThreads
 from nodelease.agent.supervisor.posix_spawn import EncodedVariables, spawn_process
-from nodelease.agent.supervisor.revalidations import OptionalRevalidations, Revalidation
+from nodelease.agent.supervisor.revalidations import Revalidations
 from nodelease.agent.supervisor.shared_state import SharedState
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
 from nodelease.results.attempt_directory import prepare_attempt
-from nodelease.results.directories import revalidate_directories
 
 # The command would get these on every node. Any other error is the node's.
 _COMMAND_ERROR_NUMBERS = frozenset(
@@ -59,6 +58,7 @@ class Spawn(Struct, eq=False):
     on_end: Callable[[Exception | None], None]  # Gets None after the exec, or if the child was killed.
     is_abandoned: bool = False  # No child is created any more, and `on_end` may not be called.
     path: str = ""  # Of the program, once it is found.
+    is_revalidated: bool = False  # As in `Outcome`.
 
 
 class Spawner:
@@ -73,7 +73,7 @@ class Spawner:
         self._process_table = process_table
         self._cgroups = cgroups
         self._private_paths = state.settings.namespaces.private_paths
-        self._revalidations = OptionalRevalidations(threads)
+        self._revalidations = Revalidations(threads)
         self._descriptor_limit = state.descriptor_limit
         self._inheritance_lock, self._is_lock_held = state.inheritance_lock, False
         self._cgroup_context = contextlib.ExitStack()
@@ -89,11 +89,17 @@ class Spawner:
         ):
             self._submit_spawn(spawn, spawn.command.argv[0], None)
         else:
-            revalidations = self._revalidations.start_revalidations(spawn.start.optional_directories)
+            revalidate = self._revalidations.start_revalidation(spawn.start)
             self._threads.submit_function(
-                partial(_prepare_files, spawn, revalidations, self._private_paths),
+                partial(_prepare_files, spawn, revalidate, self._private_paths),
                 partial(self._submit_spawn, spawn),
             )
+
+    def revalidate_directories(
+        self, start: StartProcess, on_done: Callable[[bool | None, Exception | None], None]
+    ) -> None:
+        """For a start that may need no process."""
+        self._threads.submit_function(self._revalidations.start_revalidation(start), on_done)
 
     def _submit_spawn(self, spawn: Spawn, path: str, error: Exception | None) -> None:
         if spawn.is_abandoned:
@@ -185,12 +191,10 @@ def _call_spawn(spawn: Spawn) -> int:
             os.sched_setaffinity(0, affinity)
 
 
-def _prepare_files(spawn: Spawn, revalidations: list[Revalidation], private_paths: PrivatePaths) -> str:
+def _prepare_files(spawn: Spawn, revalidate: Callable[[], bool], private_paths: PrivatePaths) -> str:
     """Return the path of the program."""
     start = spawn.start
-    revalidate_directories(each for each in start.stale_directories if each not in start.optional_directories)
-    for revalidation in revalidations:
-        revalidation.wait_for_end()
+    spawn.is_revalidated = revalidate()
     private_paths.validate_command(spawn.command)
     if start.result_target is not None:
         try:

@@ -47,7 +47,10 @@ class Starter:
 
     def start_attempt(self, start: StartProcess) -> None:
         attempt = self.add_attempt(start)
-        self._accounts.require_account(self._grant.user, partial(self._spawn_command, attempt))
+        has_parent_results = len(start.stale_directories) > len(start.optional_directories)
+        is_request = start.command.worker_request is not None
+        next_step = self._revalidate_for_worker if is_request and has_parent_results else self._spawn_command
+        self._accounts.require_account(self._grant.user, partial(next_step, attempt))
 
     def add_attempt(self, start: StartProcess) -> Attempt:
         attempt = Attempt(start, next(self._tags), read_clock_s(), start_by_s=start.start_by_s)
@@ -69,14 +72,24 @@ class Starter:
         self.timed_starts = [attempt for attempt in self.timed_starts if attempt.start_by_s is not None]
         return [attempt.start_by_s for attempt in self.timed_starts if attempt.start_by_s is not None]
 
-    def _spawn_command(self, attempt: Attempt, account_error: Exception | None) -> None:
+    def _revalidate_for_worker(self, attempt: Attempt, account_error: Exception | None) -> None:
+        def send_request(is_revalidated: bool | None, error: Exception | None) -> None:
+            attempt.is_revalidated = bool(is_revalidated)
+            self._spawn_command(attempt, error)
+
+        if account_error is None:
+            self._spawner.revalidate_directories(attempt.start, send_request)
+        else:
+            self._spawn_command(attempt, account_error)
+
+    def _spawn_command(self, attempt: Attempt, earlier_error: Exception | None) -> None:
         if not attempt.is_starting:
             return
         start, reaper = attempt.start, self._reaper
         try:
             writers = self._pipes.open_pipes(attempt)
-            if account_error is not None:
-                raise account_error
+            if earlier_error is not None:
+                raise earlier_error
             command, descriptors = start.command, {1: writers[0], 2: writers[1]}
             self._environments.prepare_directories()
             if (checkpoint_pipe := reaper.outcomes.checkpoint_pipe) is not None:
@@ -99,6 +112,7 @@ class Starter:
         reaper.workers.release_resources(start.limits, partial(self._spawner.start_process, attempt.spawn))
 
     def _end_start(self, attempt: Attempt, error: Exception | None) -> None:
+        attempt.is_revalidated = attempt.spawn is not None and attempt.spawn.is_revalidated
         attempt.spawn = None  # It refers to `attempt`, and only the cyclic collector would free the two.
         if not attempt.is_starting:
             return

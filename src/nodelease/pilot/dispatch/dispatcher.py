@@ -485,6 +485,9 @@ class Dispatcher:
     def _end_attempt(self, session: Session, attempt: RunningAttempt, outcome: Outcome, now_s: float) -> None:
         if attempt.saved_s > outcome.saved_s:  # The supervisor, which knew it, has made no outcome.
             outcome = replace(outcome, saved_s=attempt.saved_s)
+        if outcome.is_revalidated:
+            self.queue.written_results.remove_results(session.record.node, attempt.task.revalidated_ids)
+        attempt.task.revalidated_ids = ()
         outcome = self._known_directories.classify_outcome(session, attempt.task.entry, outcome, now_s)
         if attempt.task.is_cancel_requested and outcome.kind in ("exited", "timed_out"):
             # It has ended before the `Cancel` reached its node, and the cancellation may be acknowledged.

@@ -8,7 +8,9 @@ from nodelease.pilot.dispatch.placement import Placement
 from nodelease.pilot.dispatch.session import Session
 from nodelease.pilot.dispatch.window import LaunchWindow
 from nodelease.pilot.queue.entries import TaskStatus, create_command
+from nodelease.pilot.queue.recent_publications import get_bounds
 from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.pilot.queue.written_results import EXTRA_RESULT_COUNT
 from nodelease.protocol.attempts import AttemptId, Authority, Launch, ResultTarget
 from nodelease.results.directories import format_marker_suffix, get_submitted_command, wrap_command
 
@@ -70,7 +72,8 @@ class FreeSlots:
 def create_launch(
     authority: Authority, task: TaskStatus, queue: TaskQueue, node: str, queue_id: str
 ) -> Launch:
-    entry, spec = task.entry, task.entry.spec
+    """It sets `task.revalidated_ids`."""
+    entry, spec, task.revalidated_ids = task.entry, task.entry.spec, ()
     command = create_command(spec, entry.submission)
     result_target = None
     if (argv := get_submitted_command(spec)) != spec.command:
@@ -84,8 +87,14 @@ def create_launch(
         )
         command = replace(command, argv=wrap_command(argv, original_id))
     stale_directories = queue.recent_publications.list_result_directories(entry.dependencies)
-    if entry.dependencies:
-        stale_directories += queue.recent_publications.list_node_results(node, entry.dependencies)
+    optional_directories = queue.recent_publications.list_optional_directories(entry.dependencies)
+    if (entry.dependencies or result_target) and node in (results := queue.written_results).by_node:
+        extra_count = EXTRA_RESULT_COUNT if result_target else 0
+        parent_ids, extra_ids = results.select_results(node, get_bounds(entry.dependencies), extra_count)
+        task.revalidated_ids = (*parent_ids, *extra_ids)
+        paths = results.list_paths(node, task.revalidated_ids)
+        stale_directories += paths
+        optional_directories += paths[len(parent_ids) :]
     return Launch(
         authority,
         AttemptId(task.id, task.attempt),
@@ -96,6 +105,6 @@ def create_launch(
         spec.gpus,
         spec.time_limit_s,
         stale_directories,
-        optional_directories=queue.recent_publications.list_optional_directories(entry.dependencies),
+        optional_directories=optional_directories,
         result_target=result_target,
     )

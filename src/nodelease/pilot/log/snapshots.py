@@ -28,6 +28,7 @@ from nodelease.pilot.queue.records import SessionOpened
 from nodelease.pilot.queue.results import Buckets, get_bucket_ids
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.queue.used_directories import UsedDirectories
+from nodelease.pilot.queue.written_results import ResultsByNode, WrittenResults
 from nodelease.protocol.tasks import TaskState
 
 ITEMS_PER_STEP = 1_000
@@ -60,6 +61,7 @@ class _State(Struct):
     leased_ranges: dict[str, list[tuple[int, int]]] = {}
     worker_slot_s: float = 0.0
     killed_worker_count: int = 0
+    written_results: ResultsByNode = {}
 
 
 class _SavedList(Struct, array_like=True):
@@ -131,6 +133,7 @@ class SnapshotWriter:
         state.leased_ranges = {id: list(ranges) for id, ranges in queue.leased_ranges.items()}
         state.used_directories = list(queue.used_directories.hashes)
         state.worker_slot_s, state.killed_worker_count = queue.worker_slot_s, queue.killed_worker_count
+        state.written_results = queue.written_results.by_node
         self._state = Raw(ENCODER.encode(state))
         self._list_lengths = list(map(len, queue.paged_lists))
         saved_stop_id = queue.blocks.saved[-1].stop_id if queue.blocks.saved else 1
@@ -239,6 +242,7 @@ async def restore_queue(snapshot: Snapshot, source: PageSource) -> TaskQueue:
         queue.accepted_calls.add_call(call)
     queue.leased_ranges = {id: deque(ranges) for id, ranges in state.leased_ranges.items()}
     queue.used_directories = UsedDirectories(state.used_directories)
+    queue.written_results = WrittenResults(state.written_results)
     queue.durations.import_state(state.durations)
     for start_id, stop_id, durations in state.array_durations:
         queue.array_durations.setdefault(range(start_id, stop_id), DurationModel()).import_state(durations)

@@ -134,6 +134,7 @@ class TaskStatus(Struct, eq=False, gc=False):
     unlocated_attempt_count: int = 0  # Attempts that may have started on a lost node. They have no history.
     start_time: float | None = None  # Unix time, while it runs.
     failed_at_s: float = -math.inf  # The local clock at its latest failure. It is not stored.
+    revalidated_ids: tuple[int, ...] = ()  # The `WrittenResults` of its latest launch. Not stored either.
 
     @property
     def is_staged(self) -> bool:

@@ -47,6 +47,7 @@ from nodelease.pilot.queue.records import (
 )
 from nodelease.pilot.queue.results import ResultTable
 from nodelease.pilot.queue.used_directories import UsedDirectories
+from nodelease.pilot.queue.written_results import WrittenResults
 from nodelease.protocol.attempts import Outcome
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.tasks import TaskState, find_lease_id
@@ -93,6 +94,7 @@ class TaskQueue:
         self.unlisted_stop_id = 0
         self.publication_error = ""  # The latest.
         self.recent_publications = RecentPublications()
+        self.written_results = WrittenResults()
         self.sessions: dict[tuple[str, int], SessionOpened] = {}
         self.counts: dict[TaskState, int] = dict.fromkeys(get_args(TaskState), 0)
         # In log order. An `IdRange` holds cancelled tasks.
@@ -407,6 +409,9 @@ class TaskQueue:
         phase: TaskState
         if outcome.kind == "exited" and outcome.exit_code == 0:
             phase = "succeeded"
+            if directory := task.entry.spec.environment.get(STAGING_VARIABLE):
+                name = task.entry.get_original_id(task.id) or task.id
+                self.written_results.add_result(node, task.id, directory, name)
         elif is_failure(outcome) and not outcome.node_error:
             phase = "queued" if task.count_own_failures() <= task.entry.spec.retries else "failed"
         else:
@@ -505,6 +510,7 @@ class TaskQueue:
             self.states.translate_range(range(first, last + 1), _PURGE_TABLE)
         self.incomplete_output_ids = set(filter(self.get_state, self.incomplete_output_ids))
         self.missing_output_ids = set(filter(self.get_state, self.missing_output_ids))
+        self.written_results.remove_purged_results(self.get_state)
 
 
 def _run_slice(jobs: deque[Job]) -> None:
