@@ -111,7 +111,7 @@ Each now has a test that detects it.
 | --- | --- |
 | The 2 s of confirmation count from the start of the first slow commit. The successor must still have measured since the fault was noticed | A slow link: 3.8 to 5.2 s instead of 5.8 to 7.6 s (simulated, 12 seeds) |
 | A follower reads the reports once a second, and at once when a watch shows that the leader needs answers. A stalled watch costs a second, and no safety | A slow link: 3.3 to 4.8 s (20 seeds). An idle follower: 17% of a core instead of 19% |
-| A healthy follower is called every 3 s while no fault is suspected | 13% instead of 17% in another run. A broken port: 4.1 to 4.9 s, as before |
+| A healthy follower is called every 3 s while no fault is suspected | 13% instead of 17% in another run. A broken port: 4.1 to 4.9 s, as before. But a follower whose port had been broken for 6 s could still win an election, in 7 of 60 simulated runs even with an interval of 2 s, and in none with 1 s. **Removed** |
 
 Both versions ran at once on a host with a load average of about 50, where a single replica, which measures nothing, took 9%. The
 wrong guess was that the reads dominate: one costs 6 ms there, but a test call 11 ms at the caller and about 17 ms at the server.

@@ -238,7 +238,7 @@ def test_short_faults_depose_no_leader(cluster):
     assert len(cluster.leader_names) == 1
 
 
-def test_idle_follower_reads_once_a_second_and_rarely_calls_the_other(cluster, monkeypatch):
+def test_idle_follower_reads_and_calls_once_a_second(cluster, monkeypatch):
     _, name, other_name = cluster.list_names()
     [decision] = [each.leadership.decision for each in cluster.list_replicas() if each.name == name]
     for method in ("record_reports", "record_call"):
@@ -246,4 +246,4 @@ def test_idle_follower_reads_once_a_second_and_rarely_calls_the_other(cluster, m
     cluster.advance_time(30)
     called_names = [call.args[0] for call in decision.record_call.call_args_list]
     assert decision.record_reports.call_count <= 32
-    assert (called_names.count(other_name), len(called_names)) == (10, 40)
+    assert (called_names.count(other_name), len(called_names)) == (30, 60)

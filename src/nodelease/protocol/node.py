@@ -43,7 +43,7 @@ class Holder(Part, frozen=True):
         0.0  # From its start until it leaves. 0: unknown, or other holders may have more.
     )
     is_guaranteed: bool = False  # Nothing preempts it, and `holder_time_limit_s` does not apply to it.
-    kernel_boot_id: str = ""
+    kernel_boot_id: ShortText = ""
 
 
 NodeSize = tuple[int, int, int]  # The `slots`, `memory_mb` and `gpus` of a `NodeDescription`.

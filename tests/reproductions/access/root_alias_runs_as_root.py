@@ -17,7 +17,8 @@ ALIAS = "access_root_alias"
 def read_user_id(site, user):
     path = create_user_directory(f"home-{user}", user) / "id"
     client = site.create_client(user, "admin")
-    request = client.request_urgent(["sh", "-c", f"id -u >{path}"], nodes=1, deadline_s=20, walltime_s=20)
+    argv = ["sh", "-c", f"id -u >{path}"]  # The program check would reject it before the node's own guard.
+    request = client.request_urgent(argv, nodes=1, deadline_s=20, walltime_s=20, check_program=False)
     request = client.wait_for_urgent(request.id, timeout_s=40)
     return read_words(path), request.reason
 

@@ -61,8 +61,6 @@ class SimulatedLeadership(LeadershipDriver):
     def _call_replicas(self) -> None:
         network, caller = self._site.network, self._process.name
         for name in (name for name in self._site.replica_names if name != caller):
-            if not self.decision.start_call(name, self._read_clock_s()):
-                continue
             server, _ = network.listeners.get(Identity("scheduler", name), (None, None))
             failure, delay_s = None, 0.0
             if network.is_blocked(caller, name) or network.is_blocked(name, caller):

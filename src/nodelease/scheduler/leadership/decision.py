@@ -23,7 +23,6 @@ STALLED_REQUEST_S = 1.5  # A request counts as stalled for this long.
 CUT_OFF_FACTOR = (
     4  # A stalled request needs no confirmation if a follower reaches this many times the agents.
 )
-CANDIDATE_CALL_INTERVAL_S = 2.9  # Each call costs both sides a TLS handshake.
 BUSY_MEMORY_S = 3.0
 COMMIT_SAMPLE_COUNT = 2
 
@@ -58,7 +57,6 @@ class LeadershipDecision:
         self._counts = PeerCounts(0, 0)
         self._started = self._finished = _Measurement(-math.inf, False, {})
         self._calls: dict[str, CallFailure | None] = {}
-        self._called_times_s: dict[str, float] = {}
         self._commit_durations_s = deque([0.0], maxlen=COMMIT_SAMPLE_COUNT)
         self._commit_start_times_s = deque([-math.inf], maxlen=COMMIT_SAMPLE_COUNT)
         self._busy_at_s = self._stalled_at_s = self._resigned_at_s = -math.inf
@@ -80,17 +78,6 @@ class LeadershipDecision:
     def is_new_report(self, name: str, report: ReplicaReport) -> bool:
         previous = self._reports.get(name)
         return name != self._name and (previous is None or previous[0].time_s != report.time_s)
-
-    def start_call(self, name: str, now_s: float) -> bool:
-        """Return whether to call `name` now. A healthy follower is called rarely until a fault appears."""
-        reports = self._get_current_reports(now_s)
-        is_suspected = self.needs_answers(now_s) or any(r.needs_answers for r in reports.values())
-        is_healthy = name in reports and reports[name].can_lead and self._calls.get(name) is None
-        is_recent = now_s < self._called_times_s.get(name, -math.inf) + CANDIDATE_CALL_INTERVAL_S
-        if is_healthy and is_recent and not is_suspected:
-            return False
-        self._called_times_s[name] = now_s
-        return True
 
     def record_call(self, name: str, failure: CallFailure | None) -> None:
         self.has_news |= (failure is None) != (self._calls.get(name) is None)

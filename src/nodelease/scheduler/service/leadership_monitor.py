@@ -97,10 +97,9 @@ class LeadershipMonitor(LeadershipDriver):
         """A failure is discarded if this process was delayed meanwhile, which may have caused it."""
         while True:
             started_at_s, delay_count = read_clock_s(), self._delay_count
-            if self.decision.start_call(replica.name, started_at_s):
-                failure = await send_test_call(replica.http_address, context)
-                if failure is None or self._delay_count == delay_count:
-                    self.decision.record_call(replica.name, failure)
+            failure = await send_test_call(replica.http_address, context)
+            if failure is None or self._delay_count == delay_count:
+                self.decision.record_call(replica.name, failure)
             await asyncio.sleep(started_at_s + CALL_INTERVAL_S - read_clock_s())
 
 
