@@ -431,3 +431,32 @@ main._fork_supervisor = fork_supervisor
             await run_script(await site.grant_to_pilot(3), 1, "true")
 
     asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("is_keeper_killed", [True, False], ids=["killed_keeper", "revoke"])
+def test_supervisor_that_stalls_directly_after_its_fork_is_killed_and_reaped(is_keeper_killed):
+    prologue = """
+import os, sys, time
+def stall_supervisor():
+    if os.getpid() == 1 and os.path.exists(sys.argv[1] + "/work/block"):
+        os.rename(sys.argv[1] + "/work/block", sys.argv[1] + "/work/blocked")
+        time.sleep(90)
+os.register_at_fork(after_in_child=stall_supervisor)
+"""
+
+    async def run_test():
+        async with open_patched_site(prologue) as site:
+            (site.work_directory / "block").touch()
+            os.kill(list_supervisors(site)[0], signal.SIGKILL)
+            await site.wait_for_files("blocked")
+            [keeper_pid] = list_children(site.process.pid)
+            [supervisor_pid] = list_children(keeper_pid)
+            if is_keeper_killed:
+                os.kill(keeper_pid, signal.SIGKILL)
+            else:
+                site.send_grant(1)
+                await site.revoke(2)
+            await wait_until(lambda: not os.path.exists(f"/proc/{supervisor_pid}"))
+            await run_script(await site.grant_to_pilot(3), 1, "true")
+
+    asyncio.run(run_test())

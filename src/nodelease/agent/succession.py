@@ -64,11 +64,13 @@ async def kill_predecessor_processes(daemon_tag: int) -> None:
             await wait_until_readable(pidfd)
 
 
-async def wait_until_readable(descriptor: int) -> None:
-    """A pidfd becomes readable when its process has exited."""
+async def wait_until_readable(*descriptors: int) -> None:
+    """Return when one of them is. A pidfd becomes readable when its process has exited."""
     loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(descriptor, is_readable.set)
+    for descriptor in descriptors:
+        loop.add_reader(descriptor, is_readable.set)
     try:
         await is_readable.wait()
     finally:
-        loop.remove_reader(descriptor)
+        for descriptor in descriptors:
+            loop.remove_reader(descriptor)

@@ -10,7 +10,7 @@ import socket
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.keeper.main import DEADLINE_FORMAT, fork_keeper
 from nodelease.agent.succession import wait_until_readable
-from nodelease.linux import P_PIDFD, open_pidfd, signal_pidfd
+from nodelease.linux import P_PIDFD, list_children, open_pidfd, signal_pidfd
 from nodelease.protocol.clock import read_clock_s
 
 _MAX_ANSWER_BYTES = 1024
@@ -36,7 +36,8 @@ class SupervisorHandle:
             self._request_socket, supervisor_end = _create_socket_pair(on_failure, child_ends)
             socket.send_fds(self.keeper_socket, [b"\0"], [supervisor_end.fileno()])
             supervisor_end.close()  # That leaves a descriptor free for the pidfd.
-            self._pidfds = [open_pidfd(fork_keeper(settings, keeper_end))]  # The supervisor's follows.
+            self._keeper_pid = fork_keeper(settings, keeper_end)
+            self._pidfds = [open_pidfd(self._keeper_pid)]  # The supervisor's follows.
             on_failure.pop_all()
         self.task = asyncio.create_task(self._reap_processes())
 
@@ -91,8 +92,16 @@ class SupervisorHandle:
             return self.keeper_socket.recv(_MAX_ANSWER_BYTES)
         return b""
 
+    def _open_unnamed_supervisor(self) -> list[int]:
+        """Return the pidfd of the child that a keeper without an answer has left in its process group."""
+        for pid in list_children(os.getpid()):
+            with contextlib.suppress(OSError):
+                if pid != self._keeper_pid == os.getpgid(pid):
+                    return [open_pidfd(pid)]
+        return []
+
     async def _reap_processes(self) -> None:
-        await wait_until_readable(self.keeper_socket.fileno())
+        await wait_until_readable(self.keeper_socket.fileno(), self._pidfds[0])
         if (answer := self._receive_packet()).isdigit():
             self.pid = int(answer)
             self._pidfds.append(open_pidfd(self.pid))  # The keeper never reaps it.
@@ -102,6 +111,10 @@ class SupervisorHandle:
         if self.pid and not self.is_killed:
             await wait_until_readable(self._pidfds[1])
         self.kill()
+        if not self.pid:
+            await wait_until_readable(self._pidfds[0])
+            self._pidfds += self._open_unnamed_supervisor()
+            self.kill()  # It may lack its parent-death signal.
         for pidfd in self._pidfds:  # After the keeper's exit, the supervisor is our child.
             await wait_until_readable(pidfd)
             with contextlib.suppress(ChildProcessError):
