@@ -2,9 +2,15 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
+import pytest
+
+from nodelease.protocol.errors import ExpiredError
 from nodelease.protocol.resources import Principal, UrgentSpec
 from nodelease.scheduler.api import routes
+from nodelease.scheduler.api.urgent_entry import create_arrival, screen_arrival, wait_for_entry
+from nodelease.scheduler.service.overload_refusals import OverloadRefusals, Refusal
 from tests.scheduler.harness import COMMAND, Cluster
 
 
@@ -37,3 +43,30 @@ def test_dry_run_after_an_election_waits_for_the_first_reports(monkeypatch):
     spec = UrgentSpec(id="scan", nodes=3, command=COMMAND, deadline_s=120, walltime_s=60)
     estimate = asyncio.run(routes._estimate_urgent(VirtualCall(cluster), spec, check_program=False))
     assert (estimate.is_feasible, estimate.secured_node_count) == (True, 3)
+
+
+def test_overload_refuses_no_request_that_was_granted():
+    """Only a summary remains of u1. A leader of release 0.5.0, which reads no refusals, has granted u2."""
+    cluster = Cluster(1, history_record_count=1)
+    for run_id in ("u1", "u2"):
+        cluster.finish_run(cluster.request_urgent(1, id=run_id))
+        cluster.advance_time(1)
+    assert list(cluster.scheduler.ledger.runs) == ["urgent:u2"]
+    call, refusals = VirtualCall(cluster), OverloadRefusals()
+    call.replica = Mock(store_client=Mock(get_prefix=AsyncMock(return_value={})))
+    call.leader = Mock(
+        scheduler=cluster.scheduler,
+        overload_refusals=refusals,
+        urgent_intake=Mock(announce_arrival=lambda _: False, wait_for_turn=AsyncMock(return_value=False)),
+        read_time_s=lambda: cluster.now_s,
+    )
+    specs = [
+        UrgentSpec(id=f"u{n}", nodes=1, command=COMMAND, deadline_s=60, walltime_s=100) for n in (1, 2, 3)
+    ]
+    arrivals = [create_arrival("user", spec, cluster.now_s) for spec in specs]
+    refusals.add_refusal(Refusal(arrivals[1], cluster.now_s))
+    assert [arrival.id for arrival in arrivals if screen_arrival(call.leader, arrival)] == ["u3"]
+    with pytest.raises(ExpiredError, match="succeeded"):
+        asyncio.run(wait_for_entry(call, specs[0]))
+    assert asyncio.run(wait_for_entry(call, specs[1])) is None
+    assert asyncio.run(wait_for_entry(call, specs[2])).status == "refused"

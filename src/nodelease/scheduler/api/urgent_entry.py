@@ -1,9 +1,11 @@
 """The way of a new urgent request into the ledger, and the answer to one that overload keeps out."""
 
-from nodelease.protocol.identifiers import validate_name
+from nodelease.protocol.errors import ExpiredError
+from nodelease.protocol.identifiers import format_owner, validate_name
 from nodelease.protocol.resources import UrgentRequest, UrgentSpec
 from nodelease.scheduler.api.call import Call
-from nodelease.scheduler.owners.run_history import find_user_run
+from nodelease.scheduler.owners.run_history import describe_summary, find_user_run
+from nodelease.scheduler.records import RunSummary
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.overload_refusals import Refusal
 from nodelease.scheduler.service.urgent_intake import Arrival
@@ -26,6 +28,17 @@ def _is_known(leader: Leader, arrival: Arrival) -> bool:
     return run is not None or leader.overload_refusals.find_refusal(arrival.user, arrival.id) is not None
 
 
+def _find_summary(leader: Leader, arrival: Arrival) -> RunSummary | None:
+    """`arrival` may be a retry of that ended run, which a refusal would contradict."""
+    return leader.scheduler.ledger.run_summaries.get((format_owner("urgent", arrival.id), arrival.user))
+
+
+def _find_refusal(leader: Leader, arrival: Arrival) -> Refusal | None:
+    """A run takes precedence. A leader of release 0.5.0 reads no refusals, and can have granted a retry."""
+    run = find_user_run(leader.scheduler.ledger, "urgent", arrival.id, arrival.user)
+    return None if run else leader.overload_refusals.find_refusal(arrival.user, arrival.id)
+
+
 async def wait_for_entry(call: Call, spec: UrgentSpec) -> UrgentRequest | None:
     """Return the refusal, or None if the caller submits `spec` before it next suspends."""
     leader, refusals = call.leader, call.leader.overload_refusals
@@ -33,16 +46,19 @@ async def wait_for_entry(call: Call, spec: UrgentSpec) -> UrgentRequest | None:
     await refusals.load_refusals(call.replica.store_client)
     is_admitted = _is_known(leader, arrival) or await leader.urgent_intake.wait_for_turn(arrival)
     if not is_admitted and not _is_known(leader, arrival):
+        if summary := _find_summary(leader, arrival):
+            raise ExpiredError(f"{describe_summary(leader.scheduler.ledger, summary)}; use a new id")
         refusals.add_refusal(Refusal(arrival, call.now_s))
-    refusal = refusals.find_refusal(arrival.user, arrival.id)
+    refusal = _find_refusal(leader, arrival)
     return None if refusal is None else build_refusal_answer(refusal, call.view.unix_offset_s)
 
 
 def screen_arrival(leader: Leader, arrival: Arrival) -> Refusal | None:
     """Refuse `arrival` now if `wait_for_entry` would do so at once. The refusals are loaded."""
-    if not _is_known(leader, arrival) and not leader.urgent_intake.announce_arrival(arrival):
+    is_new = not _is_known(leader, arrival) and _find_summary(leader, arrival) is None
+    if is_new and not leader.urgent_intake.announce_arrival(arrival):
         leader.overload_refusals.add_refusal(Refusal(arrival, leader.read_time_s()))
-    return leader.overload_refusals.find_refusal(arrival.user, arrival.id)
+    return _find_refusal(leader, arrival)
 
 
 async def find_overload_refusal(call: Call) -> UrgentRequest | None:

@@ -53,7 +53,7 @@ def get_run(ledger: Ledger, kind: OwnerKind, reference: str, caller: str | None)
             return others[0]
         summary = next((s for s in reversed(ledger.run_summaries.values()) if s.owner == owner), None)
     if summary is not None:
-        raise ExpiredError(_describe_summary(ledger, summary))
+        raise ExpiredError(describe_summary(ledger, summary))
     message = f"{'urgent request' if kind == 'urgent' else kind} {reference!r} does not exist"
     if len(ledger.run_summary_records) >= _get_summary_record_limit(ledger):
         message += f", unless it ended before the latest {len(ledger.run_summaries)} requests and jobs"
@@ -68,7 +68,7 @@ def find_duplicate(ledger: Ledger, run: Run) -> Run | None:
         raise ConflictError("$id is already in use with other content; use a new id", id=record.spec.id)
     summary = ledger.run_summaries.get((format_owner(record.kind, record.spec.id), record.user))
     if existing is None and summary is not None and summary.content_digest == record.content_digest:
-        raise ExpiredError(f"{_describe_summary(ledger, summary)}; use a new id to run it again")
+        raise ExpiredError(f"{describe_summary(ledger, summary)}; use a new id to run it again")
     if existing is None and ledger.run_digest_records:
         owner = format_owner(record.kind, record.spec.id)
         digest = _compute_run_digest(owner, record.user, record.content_digest)
@@ -89,7 +89,7 @@ def _get_content_digest(record: RunRecord) -> bytes:
     return record.content_digest or compute_content_digest(record)  # Release 0.3.1 stored none.
 
 
-def _describe_summary(ledger: Ledger, summary: RunSummary) -> str:
+def describe_summary(ledger: Ledger, summary: RunSummary) -> str:
     state = "interrupted" if summary.is_interrupted else summary.state
     return (
         f"{summary.owner} of user {summary.user!r} has ended with {state=}; its details are "
