@@ -156,6 +156,47 @@ def test_new_leader_asks_again(busy_count):
     assert cluster.get_run("u").status == "granted" and "n00" not in cluster.get_run("u").nodes
 
 
+@pytest.mark.parametrize("error", [ERROR, None])
+def test_new_leader_asks_again_after_a_reclaim(error):
+    """The idle node is stored with the handoff before it has answered."""
+    cluster = create_cluster(3, 2, {2: None})
+    cluster.agents["n00"].has_unkillable_process = True
+    submit_request(cluster, 3, min_nodes=1)
+    cluster.advance_time(0.3)
+    assert list_reclaimed_names(cluster) == ["n00", "n01"]
+    cluster.agents["n00"].has_unkillable_process, cluster.agents["n02"].program_error = False, error
+    cluster.elect_leader()
+    cluster.advance_time(5)
+    assert cluster.get_run("u").nodes == ["n00", "n01"]
+
+
+@pytest.mark.parametrize(
+    ("errors", "expected_s"), [({}, 0), ({0: ERROR, 1: ERROR}, 30), ({1: ERROR}, 30), ({1: None}, 30)]
+)
+def test_request_shortens_a_notice_period_only_if_enough_nodes_can_run_it(errors, expected_s):
+    cluster = Cluster(2)
+    pilot = cluster.start_pilot("a", 1, notice_s=30)
+    node = pilot.nodes["n00"]
+    cluster.agents["n00"].has_unkillable_process = True
+    cluster.scheduler.stop_pilot(pilot, cluster.now_s)
+    cluster.advance_time(0)
+    for index, error in errors.items():
+        cluster.agents[f"n{index:02d}"].program_error = error
+    submit_request(cluster, 2)
+    cluster.advance_time(5)
+    assert node.state.kill_time_s - node.state.signal_time_s == pytest.approx(expected_s)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="idle nodes are asked 10 s before the start")
+def test_advance_notice_signals_no_task_for_a_request_that_an_idle_node_cannot_run():
+    cluster = Cluster(2)
+    cluster.start_pilot("a", 1, notice_s=30)
+    cluster.agents["n01"].program_error = ERROR
+    submit_request(cluster, 2, start_after_s=100, deadline_s=200)
+    cluster.advance_time(200)
+    assert cluster.list_nodes_of("pilot:a") == ["n00"] and len(cluster.agents["n00"].revocations) == 1
+
+
 @pytest.mark.parametrize("error", ["", ERROR])
 def test_dry_run_asks_a_sample(error):
     cluster = create_cluster(errors=dict.fromkeys(range(20), error))

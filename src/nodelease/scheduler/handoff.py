@@ -43,17 +43,15 @@ _get_demand_id = attrgetter("demand_id")
 
 
 def recover_handoffs(ledger: Ledger) -> None:
-    """No proof from before the election counts. A handoff's nodes have its stall timeout to report."""
+    """No answer from before the election counts. A handoff's nodes have its stall timeout to report."""
     for demand_id, handoff in ledger.handoffs.items():
         run = ledger.open_runs.get(demand_id)
         check = handoff.program_check = run.program_check if run else None
-        is_checked = bool(run and run.record.urgent and run.record.urgent.reclaimed_node_counts)
+        has_victims = bool(run and run.record.urgent and run.record.urgent.reclaimed_node_counts)
         for node in list(handoff.nodes.values()) if demand_id in ledger.owners else ():
-            if isinstance(node.state, Owned) or (check and not is_checked):  # The next plan asks again.
+            if isinstance(node.state, Owned) or (check and not has_victims):  # The next plan asks again.
                 handoff.remove_node(node)
                 continue
-            if check:
-                check.able_nodes.add(node)
             ledger.set_quarantine(node, None)
             handoff.unconfirmed_nodes.add(node)
             handoff.await_report(node, ledger.step, ledger.now_s)
@@ -86,7 +84,12 @@ def apply_answers(ledger: Ledger, nodes: list[Node], progressing_nodes: Collecti
 
 def _record_answers(ledger: Ledger, handoff: Handoff, nodes: list[Node]) -> bool:
     """Return whether one of them confirms its node."""
-    able_nodes = [node for node in nodes if handoff.is_able(node)] if handoff.program_check else nodes
+    able_nodes = nodes
+    if check := handoff.program_check:
+        able_nodes = [node for node in nodes if handoff.is_able(node)]
+        for node in nodes:
+            if node not in check.question_times_s:  # An earlier leader has added it.
+                ledger.send_probe(node, check)
     if confirmed_nodes := [node for node in able_nodes if node in handoff.unconfirmed_nodes]:
         if confirmed_nodes[-1] in handoff.new_nodes and handoff.program_check is None:
             ledger.round_trips_s.append(ledger.now_s - confirmed_nodes[-1].question_time_s)
@@ -202,7 +205,7 @@ def _compute_stall_time(ledger: Ledger, handoff: Handoff) -> float:
 def _compute_answer_timeout(ledger: Ledger, handoff: Handoff) -> float:
     nodes, max_timeout_s = handoff.new_nodes, ledger.timeouts.substitution_timeout_s
     are_few = len(nodes) <= max(FEW_NODES_COUNT, len(handoff.nodes) // READY_NODES_PER_SILENT_NODE)
-    is_short = are_few and all(node in handoff.deferred_victims for node in nodes)
+    is_short = are_few and all(node.owner and node in handoff.deferred_victims for node in nodes)
     timeout_s = max(
         (SHORT_ANSWER_FRACTION if is_short else LONG_ANSWER_FRACTION) * max_timeout_s,
         ANSWER_BACKOFF_FRACTION * (handoff.report_request_time_s - handoff.first_question_time_s),

@@ -154,16 +154,19 @@ def reclaim_victims(
     later_sets: dict[tuple[Pilot, float], list[Node]] = defaultdict(list)  # By pilot and kill time.
     handoff.deferred_victims = {}
     for node, kill_time_s in assignment.kill_times_s.items():
-        state = node.state
+        state, is_deferred = node.state, not has_enough or node in handoff.unconfirmed_nodes
         if isinstance(state, Fenced) and state.kill_time_s > kill_time_s:
-            apply_event(ledger, [node], AmendRevocation(kill_time_s))
+            if is_deferred:
+                handoff.deferred_victims[node] = kill_time_s
+            else:
+                apply_event(ledger, [node], AmendRevocation(kill_time_s))
         elif isinstance(state, Reclaiming) and kill_time_s == NO_KILL:
             apply_event(ledger, [node], WithdrawReclaim())
         elif kill_time_s != NO_KILL and (pilot := ledger.get_pilot_of(node)):
             signal_time_s = kill_time_s - pilot.record.spec.notice_s
             if signal_time_s > now_s:
                 plan.limit_validity(demand, now_s, signal_time_s)
-            if is_deferred := not has_enough or node in handoff.unconfirmed_nodes:
+            if is_deferred:
                 handoff.deferred_victims[node] = kill_time_s
                 if isinstance(state, Owned):
                     continue

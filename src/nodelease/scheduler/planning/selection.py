@@ -170,6 +170,10 @@ class NodeSelector:
         self.plan.limit_validity(self.demand, now_s, self.start_time_s, *late_times_s, *slow_times_s)
 
     def _drop_victims(self) -> None:
+        """The demand cannot be met, so it shortens no notice period either."""
+        for node, kill_time_s in self._kill_times_s.items():
+            if isinstance(node.state, Fenced):
+                self._kill_times_s[node] = max(kill_time_s, node.state.kill_time_s)
         for node in [node for node in self._kill_times_s if self._is_killed(node)]:
             del self._kill_times_s[node]
             self.claims.remove_node(node)
