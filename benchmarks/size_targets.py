@@ -23,13 +23,14 @@ from command_line import create_parser, parse_count, run_main
 from node_host import ProcessGroup
 from scale_requests import SENDER_START_S, Request, create_calls, create_shift, create_storm, send_requests
 from scale_run import wait_for_nodes
-from scale_shift import LARGE_REQUEST_NODE_COUNT, PHASE_TIMEOUT_S, REQUERIED_CALL_COUNT
+from scale_shift import LARGE_REQUEST_NODE_COUNT, PHASE_TIMEOUT_S
 from scale_workload import POLL_INTERVAL_S, ScaleWorkload
 from socketless_agents import read_lags, run_socketless_agents
 from socketless_site.shared_links import MODEL_NAME_PREFIX
 
 from nodelease.local.cluster import LocalCluster
 from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.errors import NotFoundError
 from nodelease.verify.checker import check_gate
 from nodelease.verify.history import UrgentCall
 from nodelease.verify.metrics import compute_percentile, measure_start_latency
@@ -43,6 +44,7 @@ MAX_GENERATOR_LAG_FRACTION = 0.25  # Of a target. With a larger p99, a miss may 
 STORM_INTERVAL_S, TENTH_INTERVAL_S, TENTH_COUNT = 0.5, 10.0, 3
 FAILOVER_RATE, FAILOVER_DURATION_S, FAILOVER_DELAY_S = 20.0, 8.0, 2.0
 SETTLING_DURATION_S = 3.0
+REQUERIED_CALL_COUNT = 20  # The latest of each phase.
 
 
 class Usage(NamedTuple):
@@ -183,6 +185,10 @@ class Benchmark:
         before, after = usages[0], read_usage(pids)
         workload.history.urgent_calls += calls
         time.sleep(SETTLING_DURATION_S)
+        for call in calls[-REQUERIED_CALL_COUNT:]:  # Now, because ended jobs displace them from the history.
+            with contextlib.suppress(NotFoundError):
+                request = client.get_urgent(call.id)
+                call.final_status, call.final_state = request.status, request.state
         lags_s = [
             s for at_s, s in read_lags(workload.evidence.directory) if started_at_s <= at_s < after.time_s
         ]
@@ -295,7 +301,7 @@ def main() -> bool:
         for name in ("rest", *(name for name in PHASES if name in options.phases)):
             getattr(benchmark, f"run_{name}")()
         print(f"the phases have ended after {read_clock_s() - started_at_s:.0f} s", flush=True)
-        workload.collect_results(workload.history.urgent_calls[-REQUERIED_CALL_COUNT:], PHASE_TIMEOUT_S)
+        workload.collect_results([], PHASE_TIMEOUT_S)
         workload.evidence.read_new_records()
         workload.add_loans_to_history()
         verdict = check_gate(workload.evidence, workload.history)
