@@ -65,6 +65,17 @@ submits waiting holders anew every 4 minutes.
   from getting a holder, and requests were refused for holders that had left or could not start.
 - With one query to Slurm for each later reservation ahead of all other calls, 50 reservations would delay a script's release. Queries now come last.
 
+## What a trial with the manual alone found
+
+| Finding | Fix, and the options that lost |
+| --- | --- |
+| A `MAGNETIC` reservation of 2 minutes drew holders in. Slurm showed an end in a year, and killed them and their urgent command with the reservation | A holder reads its reservation's end. `--exclude` would miss a reservation that is created while holders wait |
+| `State=DRAIN` would have waited a year for a guaranteed holder, and a later reservation stayed without a warning with all nodes drained | A drain is a maintenance after `holder_time_limit_s`, and repeats the queries. A release at once would drop `min_nodes` before a successor has a node |
+| A pilot's minimum kept the nodes of a finished request from waiting jobs, without a limit | Those nodes are spare. While a demand waits they stay, because the minimum would move onto its nodes, and the bridge would acquire them again |
+| `doctor` said `ok` for a partition without nodes, with `MinNodes=2`, or that rejects the account | Two checks, and `sbatch --test-only` |
+| The pool did not grow for 85 s on a starved host. In a unit test, reads of the policy that outlast their interval excluded every submission | The interval counts from a read's end |
+| A refusal was withheld while holders left or arrived, and reported afterwards, when it was no longer true | Such a refusal is discarded. Beside waiting holders it takes two, since those can start between the listing and `--test-only` |
+
 ## Results
 
 `slurm_guarantee.py` with 12 of 28 nodes reserved, on a host whose load average was 150 to 450 on 32 cores, so the times show overload:

@@ -26,7 +26,9 @@ Every granted request succeeded, and no refused one ran. No fault fell at a scri
 refuse no timely script, and not that they stop a late one. All refusals were of requests that could have been served:
 
 - **13 in a row, within 20 s.** `slurmctld` was killed 0.3 s after a transfer, before it had saved its state. After its restart it listed four
-  holders that had ended as running. The bridge cancels those only after 30 s, and until then Slurm estimated their nodes as busy.
+  holders that had ended as running. The bridge cancelled those only after 30 s, and until then Slurm estimated their nodes as busy.
+  It now cancels a holder that it has seen end at once, and refuses no request while enough holders are about to end. A test that restores
+  an older state directory of `slurmctld` reproduces the case on one machine.
 - **One script, at a restart of `slurmctld`.** Its nodes were unavailable to `sbatch --test-only` until they had registered, and the bridge took
   that for a verdict on the script. It now asks again if an empty job of one node is rejected in the same way. That fix has only a unit test.
 

@@ -276,3 +276,35 @@ def test_minimum_of_a_pilot_does_not_move_onto_reserved_nodes_when_slurm_preempt
     request_id = cluster.request_urgent(2, deadline_s=8)
     cluster.advance_time(8)
     assert cluster.get_run(request_id).status == "granted"
+
+
+def test_minimum_of_a_pilot_does_not_keep_guaranteed_nodes_from_the_batch_system():
+    cluster = GuaranteedCluster()
+    cluster.sync_pool()
+    cluster.add_guaranteed_holders("g1", "g2", "g3", "g4")
+    cluster.start_pilot("a", 2, min_nodes=2, max_nodes=4)
+    assert cluster.list_spare_nodes() == ["g1", "g2", "g3", "g4"]
+    assert cluster.reserve_nodes(cluster.create_spec(2))
+    spare_names = cluster.list_spare_nodes()
+    assert len(spare_names) == 2
+    cluster.sync_pool(released_holder_ids=[f"guaranteed-{name}" for name in spare_names])
+    cluster.advance_time(60)
+    assert cluster.list_acquisitions() == cluster.list_shortage_events() == []
+
+
+def test_minimum_of_a_pilot_keeps_guaranteed_nodes_that_a_later_reservation_would_have_to_replace():
+    cluster = GuaranteedCluster()
+    cluster.sync_pool()
+    cluster.add_guaranteed_holders("g1", "g2", "g3", "g4")
+    cluster.start_pilot("a", 2, min_nodes=2, max_nodes=4)
+    assert cluster.reserve_nodes(cluster.create_spec(2, start_after_s=HOUR_S))
+    assert cluster.list_spare_nodes() == []
+
+
+def test_urgent_command_outlasts_a_maintenance_that_is_announced_after_its_start(cluster):
+    cluster.add_guaranteed_holders("g1")
+    request_id = cluster.request_urgent(1, walltime_s=600)
+    cluster.advance_time(20)
+    cluster.sync_pool(maintenances=[Maintenance(nodes=["g1"], remaining_s=100)])
+    cluster.advance_time(300)
+    assert cluster.get_run(request_id).state == "running"

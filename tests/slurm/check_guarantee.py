@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -162,6 +163,8 @@ def test_doctor_prints_the_line_that_the_guarantee_lacks(start_site):
         return [(f["status"], f["detail"].rpartition(": ")[2]) for f in findings if f["check"] == "slurm"]
 
     assert [status for status, _ in list_findings()] == ["ok"]
+    run_slurm_command("scontrol", "update", "PartitionName=urgent", "ReqResv=YES")
+    assert list_findings() == [("error", "Access/permission denied")]
     run_slurm_command("scontrol", "update", "PartitionName=batch", "PriorityTier=20")
     assert list_findings() == [("error", "PartitionName=urgent PriorityTier=21")]
 
@@ -243,6 +246,48 @@ def test_holders_end_before_a_maintenance_and_no_reservation_overlaps_it(start_s
         reserve_nodes(site, 1)
     run_slurm_command("scontrol", "delete", "reservation=maintenance")
     reserve_nodes(site, 1)
+
+
+def test_command_gets_no_holder_that_ends_with_a_magnetic_reservation(start_site):
+    site = start_site()
+    fields = ("StartTime=now", "Duration=20", "Users=root", "Nodes=n1", "Flags=MAGNETIC")
+    run_slurm_command("scontrol", "create", "reservation=magnetic", *fields)
+    request = request_command(site, 2, walltime_s=HOUR_S)
+    assert request.status == "granted" and "n1" not in request.nodes
+
+
+def test_reservations_notice_the_nodes_that_slurm_drains(start_site):
+    site = start_site(*LIMITED_LINES, holder_time_limit_s=HOUR_S)
+    reserve_nodes(site, 1)
+    reserve_nodes(site, NODE_COUNT - 1, start_after_s=48 * HOUR_S, name="later")
+    [node] = list_job_nodes("urgent")
+    run_slurm_command("scontrol", "update", f"NodeName={node}", "State=DRAIN", "Reason=test")
+    wait_for(lambda: list_pool_nodes(site) and node not in list_pool_nodes(site))
+    wait_for(lambda: not site.client.get_status().warnings)
+    [other_node] = list_pool_nodes(site)
+    idle_node = min(set(site.slurm.node_names) - {node, other_node})
+    run_slurm_command("scontrol", "update", f"NodeName={idle_node}", "State=DRAIN", "Reason=test")
+    wait_for(lambda: any("reservation:later" in detail for detail in list_shortage_events(site)))
+
+
+def test_reserved_request_is_granted_after_slurmctld_has_lost_the_end_of_its_holders(start_site, tmp_path):
+    site = start_site(poll_interval_s=10)
+    reserve_nodes(site, 2)
+    submit_jobs(NODE_COUNT - 2)
+    wait_for_jobs("batch", NODE_COUNT - 2)
+    site.slurm.stop_controller()
+    shutil.copytree(site.slurm.directory / "state", tmp_path / "state")
+    site.slurm.start_controller()
+    wait_for(lambda: set(run_slurm_command("sinfo", "--noheader", "--format=%T").split()) == {"allocated"})
+    call = site.workload.request_urgent(2, deadline_s=90, duration_s=0.1)
+    assert call.status == "granted", call.reason
+    site.slurm.stop_controller(is_crash=True)
+    shutil.rmtree(site.slurm.directory / "state")
+    shutil.copytree(tmp_path / "state", site.slurm.directory / "state")
+    site.slurm.start_controller()
+    site.client.wait_for_urgent(call.id, timeout_s=TIMEOUT_S)
+    request = request_command(site, 2)
+    assert request.status == "granted", request.reason
 
 
 @pytest.mark.parametrize("part", ["bridge", "slurmctld", "leader"])

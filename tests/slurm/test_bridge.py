@@ -65,10 +65,11 @@ class Driver:
         self.bridge = Bridge("id", Pool(**{"partition": "p", "max_nodes": 10} | pool), ABSENCE_TIMEOUT_S)
         self.now_s = 0.0
         self.missing_count, self.nodes, self.transfers, self.jobs, self.windows = 0, [], [], [], []
-        self.error = self.report = None
+        self.error = self.report = self.refusal = None
         self.job_limit, self.script_states, self.requirements = math.inf, {}, ScriptRequirements()
         self.call_times_s, self.shortages, self.is_job_limit = [], [], False
         self.state_fields, self.policy, self.are_jobs_waiting = {}, None, False
+        self.policy_delay_s = 0.0
 
     def add_holders(self, *states, kind="holder"):
         for state in states:
@@ -103,11 +104,14 @@ class Driver:
             elif isinstance(call, ReadRequirements):
                 self.bridge.handle_requirements(self.requirements, self.now_s)
             elif isinstance(call, ReadPolicy):
+                self.now_s += self.policy_delay_s
                 self.bridge.handle_policy(self.policy, self.now_s)
             elif isinstance(call, FindWaitingJobs):
                 self.bridge.handle_waiting_jobs(self.are_jobs_waiting, self.now_s)
             elif isinstance(call, AcquireNodes):
-                answer = AcquisitionReport(key=call.order.key, node_count=call.order.node_count)
+                answer = AcquisitionReport(
+                    key=call.order.key, node_count=call.order.node_count, refusal=self.refusal
+                )
                 self.bridge.handle_answer(call.order, answer, self.now_s)
                 return call
             elif isinstance(call, ListWindows):

@@ -178,3 +178,72 @@ def test_waiting_guaranteed_holder_does_not_stand_in_for_one_that_a_job_needs():
     driver.missing_count = 4
     add_waiting_jobs(driver, driver.run_until_change())  # Also at the start, those come first.
     assert driver.run_until_change() == SubmitHolders(3)
+
+
+def test_holder_on_a_node_that_slurm_drains_leaves_like_an_ordinary_one():
+    driver = create_driver(holder_time_limit_s=600)
+    driver.add_holders("used", "used", kind="guaranteed")
+    driver.policy = dataclasses.replace(POLICY, drained_nodes=frozenset({"n2", "n3"}))
+    driver.run_until_change(100)
+    [maintenance] = driver.report.maintenances
+    assert (maintenance.nodes, maintenance.remaining_s) == (["n2"], pytest.approx(500, abs=5))
+    driver.policy = POLICY
+    driver.run_until_change()
+    assert driver.report.maintenances == []
+
+
+def test_query_is_repeated_when_slurm_drains_or_resumes_a_node():
+    driver = create_driver(replace(REQUEST, kind="query"))
+    for drained_nodes in ((), ["n2"], ()):
+        driver.policy = dataclasses.replace(POLICY, drained_nodes=frozenset(drained_nodes))
+        assert isinstance(driver.run_until_change(), AcquireNodes)
+        assert driver.run_until_change() is None
+
+
+def test_request_is_not_refused_for_a_node_whose_holder_has_left_and_still_runs():
+    """Slurm's estimate counts such a job as running until its time limit."""
+    driver = create_driver()
+    driver.add_holders("leaving", "leaving", kind="guaranteed")
+    driver.run_until_change(5)
+    driver.nodes, driver.refusal, driver.state_fields = [], "only in 9 days", {"acquisitions": [REQUEST]}
+    while not isinstance(driver.run_until_change(), CancelJobs):
+        assert driver.report.acquisitions == []
+    driver.jobs, driver.refusal = [], None
+    assert isinstance(driver.run_until_change(), AcquireNodes)
+    assert driver.report.acquisitions == []
+
+
+def test_holder_that_runs_again_after_its_end_is_cancelled_at_the_next_listing():
+    driver = create_driver(poll_interval_s=1)
+    driver.add_holders("leaving", kind="guaranteed")
+    driver.run_until_change(5)
+    [running_job] = driver.jobs
+    driver.nodes, driver.jobs = [], [dataclasses.replace(running_job, state="failed")]
+    assert driver.run_until_change(10) is None
+    driver.jobs = [running_job]
+    assert driver.run_until_change(10) == CancelJobs(["1_1"], is_waiting_only=False)
+
+
+def test_slow_reads_of_the_policy_do_not_keep_the_pool_from_growing():
+    driver = create_driver(poll_interval_s=1)
+    driver.policy_delay_s, driver.missing_count = 5.0, 1
+    assert driver.run_until_change() == SubmitHolders(1)
+
+
+def test_request_is_not_refused_for_nodes_that_waiting_holders_have_got_since_the_listing():
+    driver = create_driver(STANDING)
+    driver.refusal = "only in 9 days"
+    add_waiting_jobs(driver, driver.run_until_change())
+    driver.state_fields["acquisitions"].append(REQUEST)
+    assert driver.run_until_change().order.key == REQUEST.key
+    driver.jobs = [dataclasses.replace(job, state="running") for job in driver.jobs]
+    assert (driver.run_until_change(5), driver.report.acquisitions) == (None, [])
+
+
+def test_refused_query_is_repeated_when_it_needs_fewer_nodes():
+    driver = create_driver(query := replace(REQUEST, kind="query"))
+    driver.refusal = "only in 9 days"
+    assert isinstance(driver.run_until_change(), AcquireNodes)
+    assert driver.run_until_change() is None
+    driver.state_fields = {"acquisitions": [replace(query, node_count=1)]}
+    assert isinstance(driver.run_until_change(), AcquireNodes)

@@ -1,6 +1,7 @@
 """The start of a holder job, and what delays the release of its node."""
 
 import dataclasses
+import time
 from unittest.mock import MagicMock
 
 import pytest
@@ -39,6 +40,14 @@ def start_holder(monkeypatch):
 def test_holder_waits_for_a_restart_of_the_controller(start_holder):
     options = start_holder([*[UnavailableError("squeue exited with code 1")] * 6, 3600])
     assert options.holder.leave_at_s == 3600 - holder.END_MARGIN_S
+
+
+@pytest.mark.parametrize(("flags", "expected_s"), [("MAGNETIC", 600), ("MAGNETIC,FLEX", 3600)])
+def test_holder_leaves_before_the_end_of_its_slurm_reservation(start_holder, monkeypatch, flags, expected_s):
+    monkeypatch.setenv("SLURM_JOB_RESERVATION", "beamline")
+    record = f"ReservationName=beamline EndTime={time.time() + 600:.0f} Flags={flags}"
+    monkeypatch.setattr(holder, "show_records", lambda *_: record, raising=False)
+    assert start_holder([3600]).holder.leave_at_s == pytest.approx(expected_s - holder.END_MARGIN_S, abs=60)
 
 
 def test_loan_holder_leaves_after_max_loan_s(start_holder):

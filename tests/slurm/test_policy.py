@@ -17,6 +17,7 @@ POOL_KEYS = {"partition": "pool", "loan_partition": "loan", "urgent_partition": 
 DEFAULT_FIELDS = {
     "GraceTime": "0",
     "MaxTime": "UNLIMITED",
+    "MinNodes": "0",
     "MaxNodes": "UNLIMITED",
     "OverSubscribe": "NO",
     "State": "UP",
@@ -68,6 +69,8 @@ def test_configuration_of_the_manual_passes():
         ("PartitionName=urgent PriorityTier=5", "error"),
         ("PartitionName=urgent OverSubscribe=FORCE:4", "error"),
         ("PartitionName=urgent State=DOWN", "error"),
+        ("PartitionName=urgent Nodes=n5", "error"),
+        ("PartitionName=urgent MinNodes=2", "error"),
         ("PartitionName=urgent MaxTime=04:00:00", "warning"),
         ("PartitionName=urgent MaxNodes=10", "warning"),
         ("PartitionName=batch MaxTime=UNLIMITED", "warning"),

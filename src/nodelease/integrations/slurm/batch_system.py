@@ -70,6 +70,7 @@ class SitePolicy:
     guaranteed_nodes: frozenset[str] = frozenset()
     max_time_limit_s: float = 0.0
     lead_s: float = math.inf  # A waiting one gets any node that is in service within this time.
+    drained_nodes: frozenset[str] = frozenset()  # Down, or waiting for their jobs' end to leave service.
 
     def compute_holder_limit_s(self, min_limit_s: float, max_limit_s: float) -> float:
         return self._compute_limit_s(self.holder_nodes, min_limit_s, max_limit_s)

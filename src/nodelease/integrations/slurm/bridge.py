@@ -66,6 +66,7 @@ class Bridge:
         self._reservation_times_s: list[
             tuple[frozenset[str], float]
         ] = []  # The batch system's, as last reviewed.
+        self._drained_at_s: dict[str, float] = {}  # By node: when the batch system's drain was first read.
         self._policy_read_at_s = self._policy_due_s = -math.inf
         self._transfers = TransferPlanner(pool.poll_interval_s)
         self._state: PoolState | None = None
@@ -117,6 +118,12 @@ class Bridge:
             and window.remaining_s < MAX_DURATION_S
             and (nodes := window.nodes & names)
         ]
+        # A guaranteed holder would keep a node draining for a year, so it gets an ordinary one's limit.
+        maintenances += (
+            Maintenance(nodes=[name], remaining_s=max(0.0, at_s + self._pool.holder_time_limit_s - now_s))
+            for name, at_s in self._drained_at_s.items()
+            if name in names
+        )
         guarantee = None if policy.guarantee_defect else terms
         return replace(
             report, max_lifetime_s=self._holders.time_limit_s, guarantee=guarantee, maintenances=maintenances
@@ -162,7 +169,6 @@ class Bridge:
         is_urgent = self._transfers.is_active and self._transfers.are_scripts_readable
         has_policy_reader = self._state is not None and self._state.acquisitions is not None
         if now_s >= self._policy_due_s and has_policy_reader and not is_urgent:
-            self._policy_due_s = now_s + self._pool.poll_interval_s + POLICY_PAUSE_S
             return ReadPolicy()
         # Until guaranteed holders can be submitted, ordinary ones would start only to be preempted by them.
         is_recent &= self._node_types_due_s > -math.inf or not has_policy_reader
@@ -218,7 +224,11 @@ class Bridge:
         ):
             self._reservation_times_s = times_s
             self._guarantees.expire_reviews()
+        if policy.drained_nodes != self._drained_at_s.keys():
+            self._drained_at_s = {name: self._drained_at_s.get(name, now_s) for name in policy.drained_nodes}
+            self._guarantees.expire_reviews()
         self._policy, self._policy_read_at_s = policy, now_s
+        self._policy_due_s = now_s + self._pool.poll_interval_s + POLICY_PAUSE_S
         self._listing_errors.pop(ReadPolicy, None)
         self._holders.update_policy(policy, now_s)
 
@@ -228,7 +238,7 @@ class Bridge:
 
     def handle_answer(self, order: NodeOrder, answer: AcquisitionReport, now_s: float) -> None:
         self._called_at_s = now_s
-        self._is_listing_valid &= order.kind == "query" or (order.kind == "deadline" and bool(answer.refusal))
+        self._is_listing_valid &= order.kind == "query"
         self._guarantees.handle_answer(order, answer, now_s)
         self._policy_due_s = now_s if order.kind == "standing" else self._policy_due_s  # It may have changed.
 
@@ -244,6 +254,8 @@ class Bridge:
         self._called_at_s = now_s
         if error is not None and not is_job_limit:
             self._failed_at_s = now_s
+        if isinstance(call, ReadPolicy):
+            self._policy_due_s = now_s + self._pool.poll_interval_s + POLICY_PAUSE_S
         if isinstance(call, ListNodeTypes):
             self._node_types_due_s = now_s + NODE_TYPE_RETRY_INTERVAL_S
         if isinstance(call, ListJobs | ListNodeTypes | ReadPolicy):

@@ -7,6 +7,7 @@ from typing import Literal
 from nodelease.config import SiteConfig
 from nodelease.deployment.doctor import Finding
 from nodelease.integrations.slurm.allocation import parse_time_left
+from nodelease.integrations.slurm.command_line import run_command
 from nodelease.integrations.slurm.commands import (
     MAX_UNSPACED_NODE_COUNT,
     MIN_PASS_INTERVAL_US,
@@ -23,9 +24,35 @@ CHECK = "slurm"
 
 def check_slurm(config: SiteConfig) -> list[Finding]:
     try:
-        return check_configuration(config, read_configuration())
+        findings = check_configuration(config, read_configuration())
+        if all(finding.status != "error" for finding in findings) and (error := _check_submission(config)):
+            return [*(finding for finding in findings if finding.status != "ok"), error]
+        return findings
     except UnavailableError as error:
         return [Finding(CHECK, "error", str(error))]
+
+
+def _check_submission(config: SiteConfig) -> Finding | None:
+    """Only Slurm knows all of its rules of access, such as `AllowAccounts` and the limits of a QOS."""
+    pool = config.pool
+    assert pool is not None
+    argv = [
+        "sbatch",
+        "--test-only",
+        "--exclusive",
+        "--nodes=1",
+        "--time=1",
+        f"--partition={pool.urgent_partition}",
+    ]
+    argv += [*pool.submit_options, *([f"--qos={pool.urgent_qos}"] if pool.urgent_qos else [])]
+    try:
+        run_command([*argv, "--wrap=true"])
+    except UnavailableError as error:
+        detail = f"Slurm rejects a holder of this account in urgent_partition={pool.urgent_partition!r}"
+        return Finding(
+            CHECK, "error", f"{detail}, which the bridge's account must be able to submit: {error}"
+        )
+    return None
 
 
 def check_configuration(config: SiteConfig, slurm: Configuration) -> list[Finding]:
@@ -104,6 +131,11 @@ def _check_guarantee(config: SiteConfig, slurm: Configuration) -> Iterator[Findi
         )
     if partition["OverSubscribe"].startswith("FORCE") and partition["OverSubscribe"] != "FORCE:1":
         yield _require_setting("error", "other jobs would share a guaranteed node", name, "OverSubscribe=NO")
+    if pool.partition in slurm.partitions and pool.partition not in slurm.list_competing_partitions(name):
+        nodes = slurm.partitions[pool.partition]["Nodes"]
+        yield _require_setting("error", "it has no node of the pool", name, f"Nodes={nodes}")
+    if int(partition["MinNodes"]) > 1:
+        yield _require_setting("error", "a guaranteed holder has one node", name, "MinNodes=0")
     if partition["State"] != "UP":
         yield _require_setting("error", "guaranteed holders cannot start", name, "State=UP")
     if (max_time := partition["MaxTime"]) != "UNLIMITED":

@@ -26,6 +26,7 @@ REPETITION_TIMEOUT_S = 30.0  # A new leader knows such an acquisition once its c
 class _Progress:
     due_s: float = -math.inf
     incoming_count: int = 0
+    refusal_count: int = 0
     answer: AcquisitionReport | None = None
 
 
@@ -74,18 +75,10 @@ class GuaranteePlanner:
             progress.incoming_count = count
 
     def list_answers(self) -> list[AcquisitionReport]:
-        """A refusal ends a request, so it waits while standing holders arrive, or enough others leave."""
-        is_growing = self._growth_start_s < math.inf
-        leaving_count = sum(node.state == "leaving" for node in self._state.nodes) if self._state else 0
         return [
             answer
             for key, acquisition in self._acquisitions.items()
             if (answer := self._progress[key].answer) and acquisition.kind != "standing"
-            if not (
-                answer.refusal
-                and acquisition.kind == "deadline"
-                and (is_growing or leaving_count >= answer.node_count)
-            )
         ]
 
     def list_warnings(self) -> list[str]:
@@ -152,8 +145,12 @@ class GuaranteePlanner:
 
     def _plan_order(self, key: str, count: int, now_s: float) -> Call | None:
         progress, is_query = self._progress[key], self._acquisitions[key].kind == "query"
-        has_grown = is_query and progress.answer is not None and progress.answer.node_count < count
-        if self._state is None or count <= 0 or not (has_grown or now_s >= progress.due_s):
+        is_outdated = (
+            is_query
+            and (answer := progress.answer) is not None
+            and (count < answer.node_count if answer.refusal else count > answer.node_count)
+        )
+        if self._state is None or count <= 0 or not (is_outdated or now_s >= progress.due_s):
             return None
         order = self._create_order(self._state, key, count, now_s)
         if (refusal := self._find_refusal(order)) is None:
@@ -218,12 +215,27 @@ class GuaranteePlanner:
     def handle_answer(self, order: NodeOrder, answer: AcquisitionReport, now_s: float) -> None:
         progress = self._progress[order.job_key]
         progress.answer = answer
-        if order.kind == "query":
+        if answer.refusal and order.kind == "deadline" and not self._confirm_refusal(order):
+            progress.answer, progress.due_s = None, now_s + RETRY_INTERVAL_S
+        elif order.kind == "query":
             progress.due_s = now_s + QUERY_INTERVAL_S
         elif answer.refusal:
             progress.due_s = now_s + self._pool.poll_interval_s
         if order.node_count == self._max_submission_count:
             self._max_submission_count *= 2
+
+    def _confirm_refusal(self, order: NodeOrder) -> bool:
+        """It ends a request, so none counts while standing holders arrive, or enough others leave.
+
+        Waiting ones may have started since the listing, so beside them it takes two refusals in a row.
+        """
+        progress = self._progress[order.job_key]
+        is_changing = (
+            self._growth_start_s < math.inf or self._holders.count_leaving_nodes() >= order.node_count
+        )
+        progress.refusal_count = 0 if is_changing else progress.refusal_count + 1
+        has_waiting_holders = any(key.startswith(STANDING_PREFIX) for key in self._incoming_jobs)
+        return progress.refusal_count >= (2 if has_waiting_holders else 1)
 
     def handle_error(self, order: NodeOrder, error: str, is_job_limit: bool, now_s: float) -> None:
         """Only a limit is an answer. After any other error, the batch system may be restarting."""

@@ -5,6 +5,7 @@ Usage: python -m nodelease.integrations.slurm.holder SITE_CONFIG holder|short|lo
 Without GRACE_S, Slurm never preempts the job.
 """
 
+import math
 import os
 import socket
 import sys
@@ -20,6 +21,7 @@ from nodelease.agent.main import AgentOptions, run_agent
 from nodelease.agent.site.holder_exit import HolderOptions
 from nodelease.config import load_site_config
 from nodelease.integrations.slurm.allocation import JOB_STATE_COMMAND, SlurmAllocation
+from nodelease.integrations.slurm.command_line import parse_records, show_records
 from nodelease.integrations.slurm.node_types import (
     apply_pool_settings,
     count_allocated_gpus,
@@ -50,6 +52,15 @@ def _read_end_time_s(read_time_left_s: Callable[[], float], timeout_s: float) ->
             time.sleep(RETRY_INTERVAL_S)
 
 
+def _read_reservation_time_left_s() -> float:
+    """Slurm kills a job at the end of its reservation, which its time limit omits if that is magnetic."""
+    if not (name := os.environ.get("SLURM_JOB_RESERVATION")):
+        return math.inf
+    records = parse_records(show_records("reservation", name), "ReservationName")
+    end_times = (int(fields["EndTime"]) for fields in records if "FLEX" not in fields["Flags"].split(","))
+    return min(end_times, default=math.inf) - time.time()
+
+
 def _read_node_type(name: str, allocation: SlurmAllocation, timeout_s: float) -> NodeType:
     try:
         return read_node_types(name).get(name, NodeType())
@@ -67,11 +78,14 @@ def run_holder(config_path: Path, kind: str, grace_s: float | None) -> int:
     if (pool := config.pool) is None:
         raise InvalidInputError(f"{config_path} has no [pool] table on this node")
     started_at_s, allocation, timeout_s = read_clock_s(), SlurmAllocation(), config.timeouts.outage_limit_s
-    leave_at_s = _read_end_time_s(allocation.read_initial_time_left_s, timeout_s) - END_MARGIN_S
+    job_end_time_s = _read_end_time_s(allocation.read_initial_time_left_s, timeout_s)
+    reservation_end_time_s = _read_end_time_s(_read_reservation_time_left_s, timeout_s)
+    leave_at_s = min(job_end_time_s, reservation_end_time_s) - END_MARGIN_S
     if kind == "loan":  # Slurm's limit is in whole minutes.
         leave_at_s = min(leave_at_s, started_at_s + config.policy.max_loan_s)
     # The site may shorten every holder. The other kinds say nothing of how long the next one lasts.
     is_variable = kind != "holder" or any(option.startswith("--time-min") for option in pool.submit_options)
+    is_variable |= reservation_end_time_s < job_end_time_s
     lifetime_s = 0.0 if is_variable else min(leave_at_s - started_at_s, pool.holder_time_limit_s)
     holder = HolderOptions(
         Holder(

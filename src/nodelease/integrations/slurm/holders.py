@@ -42,6 +42,7 @@ class HolderPlanner:
         # By holder: a `PoolNode.state` or "absent", and the time at which it began.
         self._states: dict[str, tuple[str, float]] = {}
         self._joined_ids: set[str] = set()
+        self._ended_ids: set[str] = set()  # Of those, the ones that any listing has shown as ended.
         self._crashes: dict[str, tuple[str, float]] = {}  # By node: the holder, and when it was noticed.
         self._windows: list[tuple[frozenset[str], float]] = []  # With the planned start.
         self._next_plan_s = -math.inf
@@ -79,6 +80,8 @@ class HolderPlanner:
         }
         self._joined_ids &= {job.id for job in holders if not job.is_waiting} | states.keys()
         self._joined_ids.update(node.holder_id for node in state.nodes if node.state != "unreachable")
+        self._ended_ids.update(job.id for job in holders if job.id not in self._jobs)
+        self._ended_ids &= self._joined_ids
         crashed_jobs = [job for job in holders if job.has_crashed and job.id not in self._joined_ids]
         for node, id in {job.node: job.id for job in crashed_jobs}.items():
             if node not in self._crashes or self._crashes[node][0] != id:
@@ -134,12 +137,17 @@ class HolderPlanner:
             job_ids &= {job.id for job in self._jobs.values() if job.kind == "guaranteed"}
         return len(job_ids)
 
+    def count_leaving_nodes(self) -> int:
+        """Count the holders that are about to end, which the batch system's estimates do not know."""
+        return len(self._joined_ids.intersection(self._list_ids("absent")).union(self._list_ids("leaving")))
+
     def plan_call(self, now_s: float) -> Call | None:
         if self._missing_count is None:
             return None
         pool = self._pool
         lost_ids = self._list_ids("absent", "unreachable", since_s=now_s - self._absence_timeout_s)
         left_ids = self._joined_ids.intersection(self._list_ids("absent", since_s=now_s - EXIT_TIMEOUT_S))
+        left_ids |= self._ended_ids.intersection(self._list_ids("absent"))
         if lost_ids := [id for id in sorted(left_ids.union(lost_ids)) if id in self._jobs]:
             return CancelJobs(lost_ids, is_waiting_only=False)
         if self._list_spare_ids(now_s - pool.idle_timeout_s) and now_s >= self._next_search_s:

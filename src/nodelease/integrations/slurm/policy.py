@@ -4,12 +4,17 @@ import math
 import re
 import time
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from nodelease.config import Pool
 from nodelease.integrations.slurm.allocation import parse_time_left
 from nodelease.integrations.slurm.batch_system import SitePolicy, Window
-from nodelease.integrations.slurm.command_line import parse_records, run_command, show_records
+from nodelease.integrations.slurm.command_line import (
+    list_node_states,
+    parse_records,
+    run_command,
+    show_records,
+)
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.host_lists import expand_host_list
 
@@ -20,6 +25,7 @@ LEAD_MARGIN_S = 600.0  # For the last job's epilog, and the holder's start.
 GRACE_CHECK_INTERVAL_S = 30.0  # slurmctld's PERIODIC_TIMEOUT, at which it notices that a grace has ended.
 # A floating reservation never starts, and a magnetic one may contain the holders themselves.
 _IGNORED_FLAGS = {"TIME_FLOAT", "MAGNETIC"}
+_DRAINED_STATE_PATTERN = re.compile(r"^(down|drain|fail|inval)|@")  # Of sinfo. "@": it waits for a reboot.
 
 
 @dataclass(frozen=True)
@@ -127,7 +133,12 @@ def read_configuration() -> Configuration:
 
 def read_policy(pool: Pool, configuration: Configuration) -> SitePolicy:
     reservations = parse_records(show_records("reservations"), "ReservationName")
-    return create_policy(pool, configuration, reservations, time.time())
+    policy, states = (
+        create_policy(pool, configuration, reservations, time.time()),
+        list_node_states(pool.partition),
+    )
+    drained_nodes = frozenset(name for name, state in states.items() if _DRAINED_STATE_PATTERN.search(state))
+    return replace(policy, drained_nodes=drained_nodes)
 
 
 def create_policy(

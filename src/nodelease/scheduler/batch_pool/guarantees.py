@@ -260,6 +260,10 @@ def list_needed_nodes(ledger: Ledger, protected_nodes: set[Node]) -> set[Node]:
     # A job or a loan runs on after its holder's release. A stream of them must not keep the node for ever.
     busy_nodes = {node for node in nodes if node.loan or (node.owner or "").startswith("job:")}
     kept_nodes = protected_nodes - busy_nodes
+    if not _has_waiting_demand(ledger):
+        kept_nodes = {
+            node for node in kept_nodes if not (is_guaranteed(node) and ledger.get_reclaimable_pilot(node))
+        }
     needed_nodes = {n for n in nodes if n in kept_nodes or n.demand_id in ledger.demands["urgent"]}
     nodes = [node for node in nodes if node not in kept_nodes]
     nodes.sort(
@@ -280,6 +284,17 @@ def list_needed_nodes(ledger: Ledger, protected_nodes: set[Node]) -> set[Node]:
     if len(lasting_nodes) < min_count:  # Those near their end stay until their successors have joined.
         needed_nodes.update(filter(is_guaranteed, ledger.nodes.values()))
     return needed_nodes
+
+
+def _has_waiting_demand(ledger: Ledger) -> bool:
+    """Return whether a pilot's minimum would, after a release, move onto nodes that must then be replaced."""
+    ledger.refresh_indexes()
+    counts = {
+        d: d.node_count for d in ledger.demands["reservation"].values() if d.start_time_s > ledger.now_s
+    }
+    return bool(
+        ledger.demands["urgent"] or ledger.bridge.applications or _group_due_reservations(ledger, counts)
+    )
 
 
 def _list_needs(ledger: Ledger) -> list[tuple[Constraints, int, float]]:
