@@ -31,6 +31,8 @@ MAX_BATCH_BYTES = 2**30
 OVERLAP_TOLERANCE_S = 0.1  # For the clock offsets.
 LOCK_TIMEOUT_S = 1.0  # A probe takes its lock after its start record, and /proc/locks can skip a line.
 OBSERVATIONS_FILE_NAME = "attempt-observations.jsonl"
+PROGRESS_FILE_NAME = "forwarder-progress.json"  # Each sender's latest `complete_until_s`.
+FORWARDER_TIMEOUT_S = 30.0  # A machine that was destroyed sends no last batch.
 
 _logger = logging.getLogger(__name__)
 
@@ -56,6 +58,7 @@ class Batch(Struct):
     sequence: int  # A repeated batch is ignored.
     records: list[Record]
     observations: list[AttemptObservation]
+    complete_until_s: float = 0.0  # A reading of the collector's clock that preceded the batch's creation.
 
 
 class Reply(Struct):
@@ -102,7 +105,7 @@ class Forwarder:
                 is_finished = True
                 self._evidence.finish_probes()
             await asyncio.sleep(BATCH_INTERVAL_S)
-            self._batch = self._create_batch()
+            self._batch = self._create_batch(reply.clock_s)
 
     def _read_new_records(self) -> None:
         """Unlike `Evidence`, it keeps no record that is sent, so its memory does not grow."""
@@ -118,7 +121,7 @@ class Forwarder:
                     self._end_observation(path)
                     self._attempts[path] = RunningAttempt(record, record.time_s)
 
-    def _create_batch(self) -> Batch:
+    def _create_batch(self, complete_until_s: float) -> Batch:
         self._read_new_records()
         records, self._unsent_records = self._unsent_records, []
         observations, self._observations = self._observations, []
@@ -128,21 +131,23 @@ class Forwarder:
             self._batch.sequence + 1,
             [msgspec.structs.replace(record, time_s=record.time_s + offset_s) for record in records],
             [msgspec.structs.replace(each, time_s=each.time_s + offset_s) for each in observations],
+            complete_until_s,
         )
 
     async def _observe_attempts(self) -> None:
         while True:
             await asyncio.sleep(BATCH_INTERVAL_S)
-            self._observe_locks()
+            await self._observe_locks()
 
-    def _observe_locks(self) -> None:
+    async def _observe_locks(self) -> None:
         """It continues while the machine is cut off, which is when attempts could overlap.
 
         An attempt and its descendants hold their task's lock. Testing it could make a new attempt fail to
         take it, so this reads the kernel's list.
         """
         now_s = read_clock_s()
-        locked_files = {line.split()[-3] for line in Path("/proc/locks").read_text().splitlines()}
+        locks = await asyncio.to_thread(Path("/proc/locks").read_text)  # It takes seconds on a busy machine.
+        locked_files = {line.split()[-3] for line in locks.splitlines()}
         self._read_new_records()
         for path, attempt in list(self._attempts.items()):
             if attempt.lock_id is None and path.exists():
@@ -166,6 +171,7 @@ class Forwarder:
 def run_collector(address: str, directory: Path) -> None:
     """Append what the forwarders send to the evidence in `directory`, until SIGTERM."""
     sequences: dict[str, int] = {}
+    progress: dict[str, float] = {}
     encoder = msgspec.json.Encoder()
 
     async def receive_batches(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -183,13 +189,22 @@ def run_collector(address: str, directory: Path) -> None:
                         if lines:
                             with open(directory / name, "ab") as file:
                                 file.write(encoder.encode_lines(lines))
+                    if batch.complete_until_s:  # A recorder only samples the clock.
+                        progress[batch.sender] = batch.complete_until_s
+
+    def write_progress() -> None:
+        path = directory / f"{PROGRESS_FILE_NAME}.new"
+        path.write_bytes(encoder.encode(progress))
+        path.replace(directory / PROGRESS_FILE_NAME)
 
     async def serve_forwarders() -> None:
         (directory / OBSERVATIONS_FILE_NAME).touch()
         host, port = split_address(address)
         server = await asyncio.start_server(receive_batches, host, port, limit=MAX_BATCH_BYTES, backlog=4096)
         with contextlib.closing(server):
-            await asyncio.Event().wait()
+            while True:
+                write_progress()
+                await asyncio.sleep(BATCH_INTERVAL_S)
 
     run_daemon(serve_forwarders)
 
@@ -204,10 +219,17 @@ def decode_records(lines: bytes) -> list[Record]:
 
 
 def wait_for_last_records(directory: Path) -> None:
-    """Return when no record has arrived for several batch intervals."""
-    size = -1
-    while size != (size := (directory / "records.jsonl").stat().st_size):
-        time.sleep(8 * BATCH_INTERVAL_S)
+    """Return when every forwarder has delivered the records that preceded this call."""
+    called_at_s = read_clock_s()
+    while True:
+        progress = msgspec.json.decode((directory / PROGRESS_FILE_NAME).read_bytes(), type=dict[str, float])
+        late_senders = [sender for sender, time_s in progress.items() if time_s < called_at_s]
+        if progress and not late_senders:
+            return
+        if read_clock_s() > called_at_s + FORWARDER_TIMEOUT_S:
+            _logger.warning("no last batch from %s within %s s", late_senders, FORWARDER_TIMEOUT_S)
+            return
+        time.sleep(BATCH_INTERVAL_S)
 
 
 def check_remote_attempts(evidence: Evidence) -> Iterator[Violation]:
