@@ -225,7 +225,8 @@ class Driver:
         agent.apply_message(message, self.state.now_s)
         if isinstance(message, Revoke):
             end_time_s = min(message.signal_at_s, agent.kill_time_s, agent.empty_time_s)
-            node.has_lost_command = self.state.now_s < end_time_s and not agent.grant.queue_id
+            may_be_lost = self.state.now_s < end_time_s and node.fault_time_s > -math.inf
+            node.has_lost_command = may_be_lost and not agent.grant.queue_id
         if is_new_grant and agent.epoch == message.epoch:
             kind = "loan" if message.is_loan else "grant"
             self.state.trace(f"  {node.name} {kind} to {message.owner} until {message.end_by_s:.3f}")

@@ -28,6 +28,7 @@ from nodelease.scheduler.planning.selection import NodeSelector
 from nodelease.scheduler.records import RunRecord
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.driver import LeaderDriver
+from nodelease.scheduler.service.node_set_log import NodeSetLog
 from tests.simulation.faults import runner
 from tests.simulation.faults.agent import AgentProcess
 from tests.simulation.faults.containment import Containment
@@ -151,6 +152,29 @@ def renew_node_leases_without_authority(monkeypatch):
             original(table, message)
 
     wrap_function(monkeypatch, AgentTable, "handle_replica_message", handle_replica_message)
+
+
+def overestimate_agent_clocks(monkeypatch):
+    def apply_report(original, table, serial_number, agent, report):
+        original(table, serial_number, agent, report)
+        agent.clock.record_reading(report.clock_s + 0.6, table._read_clock_s())
+
+    wrap_function(monkeypatch, AgentTable, "_apply_report", apply_report)
+
+
+def store_sets_in_reverse_order(monkeypatch):
+    def add_set(original, log, set_nodes):
+        log._set_count = (log._set_count or 10**6) - 2
+        return original(log, set_nodes)
+
+    wrap_function(monkeypatch, NodeSetLog, "_add_set", add_set)
+
+
+def reuse_fence_epochs(monkeypatch):
+    def get_fence_epoch(ledger, previous_epoch):
+        return previous_epoch + 1 if previous_epoch < ledger.counters.epoch else ledger.issue_epoch()
+
+    monkeypatch.setattr(Ledger, "get_fence_epoch", get_fence_epoch)
 
 
 def refuse_when_victims_need_time(monkeypatch):
@@ -296,6 +320,9 @@ CASES = [  # (plant_bug, profile, expected_checks)
     (recall_loan_early, "none", {"firm_loan"}),
     (renew_node_leases_only_from_pilot, "pilot", {"outage_kills_nothing"}),
     (renew_node_leases_without_authority, "mixed", {"lease_bound"}),
+    (overestimate_agent_clocks, "mixed", {"start_deadline", "loan_return"}),
+    (store_sets_in_reverse_order, "mixed", {"stored_ledger"}),
+    (reuse_fence_epochs, "mixed", {"epoch_order"}),
     (kill_at_signal_time, "none", {"notice_period"}),
     (refuse_when_victims_need_time, "none", {"feasible_request"}),
     (never_report_settled_queue, "none", {"liveness"}),

@@ -25,6 +25,7 @@ class OwnershipCheck(Check):
         self._released_grants = set()
         self._headroom_users = []
         self._exempt_start_s = None
+        self._exempt_grant_times_s = {}  # By node.
 
     def _is_message_delayed(self, node):
         return self.is_after_failover() or node.repair_time_s > self.state.now_s - FAILOVER_DELAY_S
@@ -60,7 +61,8 @@ class OwnershipCheck(Check):
         if grant.is_loan and not self._is_message_delayed(node):
             self._headroom_users.append(f"the loan of {node.name}")
         elif not self.state.config.policy.headroom_limits_jobs and self._is_minimum_or_job(grant):
-            self._exempt_start_s = self.state.now_s  # It may take what a loan has left in the same instant.
+            # It may take what a loan has left in the same instant.
+            self._exempt_grant_times_s[node] = self.state.now_s
 
     def _is_minimum_or_job(self, grant):
         entry = self.state.entries[grant.owner]
@@ -102,6 +104,7 @@ class OwnershipCheck(Check):
         state = self.state
         if self._headroom_users and self._exempt_start_s != state.now_s and not self.is_after_failover():
             available_count = count_most_nodes(state, state.nodes.values(), state.now_s + ENDING_S)
+            available_count += list(self._exempt_grant_times_s.values()).count(state.now_s)
             if available_count < state.get_headroom():
                 state.report_violation(
                     "headroom",

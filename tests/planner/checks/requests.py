@@ -288,7 +288,14 @@ class RequestCheck(Check):
 
     def _deduct_later_victims(self, limits, request, other):
         """A pilot may decline a node that it has lost. It then keeps the one that `other` needs later."""
-        for owner in limits if other is not request and may_be_met(self.state, other) else ():
+        if other is request or not may_be_met(self.state, other):
+            return
+        other_nodes = [n for n in other.matching_nodes if n.is_usable and not (n.is_firmly_held or n.is_slow)]
+        requests = [r for r in self.state.pending_requests if r is not request]
+        count = sum(r.spec.nodes for r in (*requests, *self.state.reservations))
+        if can_assign([Demand(count, group_nodes(other_nodes, other.spec))], dict.fromkeys(limits, 0)):
+            return  # It needs no pilot that has a minimum.
+        for owner in limits:
             nodes = self.state.list_nodes_of(owner)
             if any(node in request.matching_nodes and node not in other.matching_nodes for node in nodes):
                 limits[owner] -= min(other.spec.nodes, sum(node in other.matching_nodes for node in nodes))
