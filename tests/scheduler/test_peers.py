@@ -7,17 +7,19 @@ from msgspec.structs import replace
 
 from nodelease.protocol.allocation import PilotHello, Renew
 from nodelease.protocol.message import LeaderAnnouncement
-from nodelease.protocol.node import AgentHello, NodeDescription
+from nodelease.protocol.node import AgentHello, NodeDescription, RenewNode
 from nodelease.protocol.resources import Principal, UrgentSpec
+from nodelease.scheduler.agents.messages import AgentOpened
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.ownership.invariants import check_invariants
 from nodelease.scheduler.service import peers as peers_module
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.ledger_codec import LedgerCodec
 from nodelease.scheduler.service.peers import Peers
+from nodelease.scheduler.service.table_links import TableLink
 from nodelease.transport.connection import Connection
 from nodelease.transport.tls import Identity
-from tests.scheduler.harness import COMMAND, Cluster
+from tests.scheduler.harness import COMMAND, DESCRIPTION, Cluster
 
 NODE_COUNT = 40
 TIMEOUT_S = 12.0
@@ -141,6 +143,23 @@ def test_silence_of_a_gateway_is_not_that_of_its_ranks(link_silence_s, is_lost):
     failover.peers.record_link_silence(link_silence_s)
     failover.run_steps(4, 1.0)
     assert ("lost" in ledger.runs[f"job:{job_id}"].record.rank_states) == is_lost
+
+
+def test_terms_do_not_reach_a_connection_that_has_opened_during_their_commit():
+    """Its gateway would renew the lease, and a fence would send no Revoke before the leader has a report."""
+    cluster = Cluster(2)
+    cluster.start_pilot("a", 2)
+    failover = Failover(cluster)
+    failover.start_term()
+    failover.run_steps(1, 0.1)
+    output = failover.scheduler.run_step(cluster.now_s)
+    link = TableLink(Mock(), Mock(), failover.peers)
+    link.handle_message(AgentOpened(99, "n00", cluster.now_s, AgentHello("boot1", DESCRIPTION)))
+    assert [terms.agents for terms in output.terms if isinstance(terms.message, RenewNode)] == [
+        ["n00", "n01"]
+    ]
+    failover.peers.deliver(output)
+    assert [type(call.args[0].message) for call in link.send.call_args_list] == [LeaderAnnouncement]
 
 
 def test_connected_node_that_never_reports_is_quarantined(cluster):

@@ -9,9 +9,11 @@ from nodelease.protocol.allocation import Allocation, PilotFenced, PilotHello, P
 from nodelease.protocol.message import LeaderAnnouncement, Message
 from nodelease.protocol.node import (
     AgentHello,
+    Grant,
     NodeReport,
     Probe,
     ProbeUnacknowledged,
+    RenewNode,
 )
 from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
 from nodelease.scheduler.agents.messages import AgentMessage, Authority, GrantFields, SetTerms
@@ -218,7 +220,12 @@ class Peers:
 
     def _send_terms(self, terms: SetTerms[str]) -> None:
         parts: dict[TableLink, tuple[list[int], list[GrantFields]]] = defaultdict(lambda: ([], []))
-        for agent, fields in itertools.zip_longest(map(self._agents.get, terms.agents), terms.grants):
+        agents = list(map(self._agents.get, terms.agents))
+        if self._leader and isinstance(terms.message, Grant | RenewNode) and terms.message.lease_until_s:
+            # An agent can reconnect during the commit. Until its report, no Revoke would end these renewals.
+            nodes = self._leader.scheduler.ledger.nodes
+            agents = [agent if agent and nodes[agent.peer.name].report else None for agent in agents]
+        for agent, fields in itertools.zip_longest(agents, terms.grants):
             if agent is not None:
                 serial_numbers, grants = parts[agent.link]
                 serial_numbers.append(agent.serial_number)
