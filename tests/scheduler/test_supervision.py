@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from nodelease.config import Timeouts
 from nodelease.protocol.errors import ConflictError, InvalidInputError, UnavailableError
 from nodelease.protocol.node import NodeReport, PendingExit, Revoke, RevokedLog
+from nodelease.protocol.resources import NodeSelection
 from nodelease.scheduler.nodes import disconnect_agent
 from nodelease.scheduler.owners.runs import validate_extension
 from tests.scheduler.harness import NEVER_S, Cluster, ModelAgent
@@ -547,3 +548,14 @@ def test_missing_start_report_is_no_proof_that_the_rank_did_not_start(cluster, e
     agent.build_report = lambda now_s: NodeReport(agent.epoch, "ended", now_s, end_reason=end_reason)
     cluster.report_fields(name)
     assert cluster.get_states(run_id) == ("failed", [expected_state])
+
+
+def test_restart_event_names_a_lost_node_that_has_been_removed(cluster):
+    run_id, names = cluster.start_run("job", 2, kill_on_failure=True, restarts=1)
+    cluster.agents[names[1]].is_muted = True
+    cluster.report_fields(names[0], exit_code=1)
+    cluster.scheduler.handle_agent_disconnect(names[1], cluster.now_s)
+    cluster.scheduler.remove_nodes(NodeSelection(nodes=[names[1]]), cluster.now_s)
+    cluster.run_for(TIMEOUTS.node_timeout_s + 2)
+    assert [e.nodes for e in cluster.scheduler.ledger.events if e.kind == "restarted"] == [[names[1]]]
+    assert cluster.get_run(run_id).restart_count == 1

@@ -14,7 +14,6 @@ from nodelease.scheduler.records import (
     NodeRecord,
     NodeSetRecord,
     OfferRecord,
-    RunRecord,
     decode_records,
     encode_record,
 )
@@ -43,7 +42,7 @@ class LedgerChecker:
         self.may_stop_command: Callable[[Execution], bool] = lambda _: False
         self.lost_nodes: dict[str, set[str]] = defaultdict(
             set
-        )  # By owner: those that its records name as lost.
+        )  # By owner: those that its events name as lost.
         self.values: dict[str, bytes] = {}  # What a load must yield, by the keys of the records.
         self.stored_nodes: dict[str, NodeRecord] = {}  # What it must yield of each node.
         self._loop, self._counts, self._occupants = loop, counts, occupants
@@ -73,9 +72,6 @@ class LedgerChecker:
                 self._record_confirmation(record)
             elif isinstance(record, EventRecord) and record.kind in ("lost", "restarted"):
                 self.lost_nodes[record.owner or ""].update(record.nodes)
-            elif isinstance(record, RunRecord):  # No event names a holder's node that has been removed.
-                states = zip(record.nodes, record.rank_states, strict=False)
-                self.lost_nodes[record.owner].update(node for node, state in states if state == "lost")
 
     def record_pilot_message(self, message: PilotToScheduler) -> None:
         if isinstance(message, Release):

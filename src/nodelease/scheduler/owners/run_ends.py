@@ -110,8 +110,8 @@ def _restart_run(ledger: Ledger, run: Run) -> None:
         ledger.request_plan(f"{run.owner} restarts", Scope.URGENT)
     else:
         record.state, ledger.waiting[run.owner] = "queued", run
-    lost_nodes = [ledger.nodes[name] for name in lost_names if name in ledger.nodes]
-    ledger.record_event("restarted", run.owner, lost_nodes, detail=record.reason or "")
+    ledger.record_event("restarted", run.owner, detail=record.reason or "")
+    ledger.events[-1].nodes = lost_names  # Also those that have left the ledger.
     ledger.mark_run(run)
 
 
