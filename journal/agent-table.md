@@ -42,6 +42,26 @@ Its first finding was as old as the gateways: one that stalls for less than `aut
 3 s its ranks were declared lost and restarted (1 of about 800 seeds). The defaults leave 8 s. Now a gateway's silence of half a heartbeat interval
 restarts the ranks' timeouts, as a new leader's greetings do.
 
+## An independent check
+
+A reader who wrote none of it checked the invariants against the code of `61831b9d`, including [the stored sets](node-sets.md).
+
+| Fault | Why the invariants hold |
+| --- | --- |
+| A gateway crashes | Its agents are disconnected, which discards their proofs (2). What it had not sent is sent again after their next reports |
+| A gateway pauses | A late proof has its old nonce, and a late Grant absolute times and the committed boot id (2, 4, 5). Its `Authority` expires by itself (3, 6) |
+| Gateways or slices pass each other | The replica's serial numbers order an agent's connections. The agent ignores an older epoch or version, and keeps the highest nonce (1, 2) |
+| The leader is deposed | Only probes precede a commit, and they change no state. Both ends drop the reports of another term (3, 7) |
+| An agent reboots | The first report with another boot id ends the ownership, and an earlier Grant names the former one (1, 4) |
+| An agent moves to another gateway | **One gap in 3, now closed.** If it reconnected during a commit, the new gateway got that commit's `RenewNode`. A fence sends no `Revoke` until the leader has the connection's first report, so a backlog of reports extended the lease by its own length. Such a connection now gets no lease |
+| A name is reused | Its new set has a later sequence than any that still names it, and its fence an epoch from the counter (4) |
+| Release 0.5.0 runs beside it | No message to an agent has changed, and no set is stored until every replica reads them. **A leader of 0.5.0 reads no overload refusals,** so it can grant the retry of one. The run now takes precedence. This row was only read, not run |
+
+Ten bugs were planted, each for up to 30 seeds with gateways. The simulator found five: a proof that counts for the whole epoch, one boot id for a set,
+sets in reverse order, an overestimated agent's clock, and a reused epoch. The last three are now tests. Four of the others fail `test_agent_table.py`:
+renewals after a Revoke or before a confirmation, the connection's boot id, and reports of a replaced connection. Nothing found a table that
+relabels a report with the present term.
+
 ## Not done
 
 - **A run's node list is still sent to each node,** so its bytes grow with the square of the run's size: 180 MB for 10,000 scattered nodes. The

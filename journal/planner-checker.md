@@ -122,6 +122,10 @@ The oracle was wrong in two more ways. It expected a pilot to give up its one sp
 although a pilot may decline the first when it returns (1005243). And it blamed a loan for the headroom that a pilot's minimum was allowed to take in
 the same instant (20006663).
 
+A second reader confirmed the oracle's three errors, but each exemption was wider than its cause. Now only a node that has had a fault can have a lost
+command, an allowance is shared only if the later request needs a pilot with a minimum, and a minimum excuses only as many nodes as it took. The margin of 0.75 s
+stands: the oracle has always allowed 1.5 s after the last clean node, and the product's margins added up to 1.75 s. They now add up to 1.44 s.
+
 Each round of new seeds found something, partly faults of these changes: 3 in 2,000, 2 in 8,000, 2 in 2,000 and 1 in 8,000. After the last
 fix, 0 of 3,000 new seeds failed, which does not show that none would.
 

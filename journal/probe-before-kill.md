@@ -62,6 +62,18 @@ before each request. The cells are the medians of 6 requests in each of three ru
 The first row shows no cost. The second, whose nodes the plan avoids in both versions, suggests up to 12 ms. The parts of the
 change were not measured separately.
 
+## An independent check
+
+A reader who wrote none of it looked for kills without a beneficiary, also with 900 random requests beside unable, hung and silent nodes.
+
+- A request moved the SIGKILL of an already fenced node forward in its first step, even if its command was then rejected with "no task was
+  killed". That also undid the argument for [dropping the quorum read](quorum-check.md). The change now waits for the answers, like a fence.
+- A new leader took every stored node of a handoff with victims for able, but idle nodes are stored before they answer. So it granted a node whose lookup
+  hung. It now asks each again, which costs one round trip after a failover.
+- An advance notice asks its idle nodes only 10 s before its start. With a longer notice period, 5 of the 900 signalled tasks and were refused. That is open.
+
+One window remains, as it did with the quorum read: if the store fails between the request's commit and the fence's, the fence can commit after the deadline.
+
 ## Wrong guesses
 
 - Queue entries were to ask first too. But a backfilled job's slack can equal its victims' notice period, so 20 ms lost it the

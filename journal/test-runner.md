@@ -59,7 +59,7 @@ It ran at `d973b37f` for 22 minutes, beside other work, without the scripts and 
 | Short deadlines, seed 1496331210: all 1,009 requests were granted, but the gate found an `unexplained_loss` | An attempt ended while a service host was cut off, and its node's disk was replaced 7 s later. In a replay of the seed, its pilot ran on that host, which was reachable again only 1.4 s before the disk was lost. So this is the stated limit: no witness survived. The gate did not know which pilots were unreachable | The gate now excuses exactly that sequence |
 | A transfer through an unprivileged bridge repeated 12 tasks, where 10 are allowed | Probably a substitute for a slow victim, a known issue | Open |
 | 1 of 2,000 fresh seeds of the oracle, 452557775 | A feasible request is refused while a node empties, as in seed 816 | A known issue |
-| 2 of 1,500 fresh seeds of the simulator | 396993733: a right restart after a node's death, which the checker rejects because the event names no removed holder. 82398340: a failed rank's node died before its report, and the world got its SIGKILL just after the bound of 2 s | Open. Later changes of timing hide both seeds |
+| 2 of 1,500 fresh seeds of the simulator | 396993733: a right restart after a node's death, which the checker rejects because the event names no removed holder. 82398340: a failed rank's node died before its report, and the world got its SIGKILL just after the bound of 2 s | The event now names a removed node, which also fixes seed 181 at `9d7bd43c`. The second is open, and later changes of timing hide it |
 
 ## Two cores
 
