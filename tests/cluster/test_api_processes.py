@@ -11,9 +11,12 @@ from pathlib import Path
 import pytest
 
 from nodelease import Client, UnauthenticatedError
+from nodelease.client.blocking_transport import BlockingTransport
 from nodelease.client.config import load_client_config
+from nodelease.client.session import Session
 from nodelease.config import load_site_config
 from nodelease.local.processes import read_status
+from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.identifiers import split_address
 from nodelease.scheduler.api.frontend_pool import compute_process_count
 from nodelease.scheduler.service.leadership_monitor import send_test_call
@@ -120,3 +123,13 @@ def test_process_serves_tokens_stalls_the_test_call_when_stopped_and_dies_with_i
             return probe.connect_ex(split_address(address)) != 0
 
     wait_until(is_port_closed, TIMEOUT_S, "the end of the API process")
+
+
+def test_process_forwards_a_null_parameter(start_cluster):
+    cluster = start_cluster(1, 1, replicas=1)
+    config = load_client_config(cluster.client_config_path)
+    with Client(cluster.client_config_path, timeout_s=TIMEOUT_S) as client:
+        wait_for_api_process(cluster, client)
+    session = Session(config, BlockingTransport(config), TIMEOUT_S)
+    assert run_synchronously(session.request("GET", "/v1/usage?since=null", dict))["users"] == []
+    run_synchronously(session.close())

@@ -13,7 +13,7 @@ class Target(Part, frozen=True):
 
     path: str
     path_parameters: dict[str, str]
-    arguments: dict[str, str | bool | int | float] = {}  # Of the operation, without its body.
+    arguments: dict[str, str | bool | int | float | None] = {}  # Of the operation, without its body.
     call_id: str | None = None  # Of an ordered call, as are the next two.
     copy: int = 0
     term: str | None = None
