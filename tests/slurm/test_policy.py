@@ -8,7 +8,7 @@ import pytest
 
 from nodelease.config import Policy, Pool
 from nodelease.integrations.slurm.doctor import check_configuration
-from nodelease.integrations.slurm.policy import LEAD_MARGIN_S, Configuration, create_policy
+from nodelease.integrations.slurm.policy import LEAD_MARGIN_S, Configuration, create_policy, read_policy
 from tests.documentation import ROOT
 from tests.slurm.slurm_site import CONFIG_LINES
 
@@ -135,3 +135,19 @@ def test_only_a_reservation_of_most_nodes_shortens_holders(nodes, flags, expecte
     policy = create_policy(Pool(**POOL_KEYS), create_configuration(), [fields], 100)
     assert policy.compute_holder_limit_s(300, 14400) == expected_limit_s
     assert any(window.is_maintenance for window in policy.reservations) == (flags == "MAINT")
+
+
+@pytest.mark.parametrize(
+    ("sinfo_text", "expected_nodes"),
+    [
+        ("printf 'n1 allocated\\nn2 draining\\nn3 down*\\nn4 allocated@\\n'", {"n2", "n3", "n4"}),
+        ("echo 'slurm_load_node: Access/permission denied' >&2; exit 1", set()),
+    ],
+    ids=["public", "private_data"],
+)
+def test_policy_has_the_drained_nodes_that_slurm_shows(tmp_path, monkeypatch, sinfo_text, expected_nodes):
+    for name, text in (("sinfo", sinfo_text), ("scontrol", "true")):
+        (tmp_path / name).write_text(f"#!/bin/sh\n{text}\n")
+        (tmp_path / name).chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    assert read_policy(Pool(**POOL_KEYS), create_configuration()).drained_nodes == expected_nodes

@@ -16,7 +16,7 @@ from nodelease.integrations.slurm.batch_system import NodeOrder, SitePolicy
 from nodelease.integrations.slurm.command_line import (
     OUTAGE_PATTERN,
     format_node_list,
-    list_node_states,
+    list_visible_node_states,
     parse_records,
     run_command,
     show_records,
@@ -117,7 +117,7 @@ class NodeAcquirer:
 
     def _list_cheap_nodes(self) -> tuple[list[str], list[str]]:
         """Return the idle nodes and those of replaceable holders on which a guaranteed one could start."""
-        order, states = self._order, list_node_states(str(self._pool.urgent_partition))
+        order, states = self._order, list_visible_node_states(str(self._pool.urgent_partition))
         reserved_nodes = (
             window.nodes for window in self._policy.reservations if window.remaining_s < self._limit_s
         )

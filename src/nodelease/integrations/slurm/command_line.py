@@ -46,6 +46,16 @@ def list_node_states(partition: str) -> dict[str, str]:
     return {name: state.rstrip("-") for name, state in rows}  # "-" also means planned.
 
 
+def list_visible_node_states(partition: str) -> dict[str, str]:
+    """Return none if `PrivateData=nodes` hides them from this account."""
+    try:
+        return list_node_states(partition)
+    except UnavailableError as error:
+        if "Access/permission denied" not in str(error):
+            raise
+        return {}
+
+
 def format_node_list(nodes: Collection[str]) -> str:
     """Fold only a number at the end of a name. Slurm 22.05 rejects a list such as x1000c[0-1]s0b0n0."""
     numbers, unnumbered_names = defaultdict(list), []

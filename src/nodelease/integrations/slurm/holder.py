@@ -56,7 +56,8 @@ def _read_reservation_time_left_s() -> float:
     """Slurm kills a job at the end of its reservation, which its time limit omits if that is magnetic."""
     if not (name := os.environ.get("SLURM_JOB_RESERVATION")):
         return math.inf
-    records = parse_records(show_records("reservation", name), "ReservationName")
+    records = parse_records(show_records("reservations"), "ReservationName")
+    records = [fields for fields in records if fields["ReservationName"] == name]
     end_times = (int(fields["EndTime"]) for fields in records if "FLEX" not in fields["Flags"].split(","))
     return min(end_times, default=math.inf) - time.time()
 

@@ -10,7 +10,7 @@ from nodelease.config import Pool
 from nodelease.integrations.slurm.allocation import parse_time_left
 from nodelease.integrations.slurm.batch_system import SitePolicy, Window
 from nodelease.integrations.slurm.command_line import (
-    list_node_states,
+    list_visible_node_states,
     parse_records,
     run_command,
     show_records,
@@ -135,7 +135,7 @@ def read_policy(pool: Pool, configuration: Configuration) -> SitePolicy:
     reservations = parse_records(show_records("reservations"), "ReservationName")
     policy, states = (
         create_policy(pool, configuration, reservations, time.time()),
-        list_node_states(pool.partition),
+        list_visible_node_states(pool.partition),
     )
     drained_nodes = frozenset(name for name, state in states.items() if _DRAINED_STATE_PATTERN.search(state))
     return replace(policy, drained_nodes=drained_nodes)
