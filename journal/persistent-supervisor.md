@@ -83,6 +83,26 @@ None but the last was built.
 - A main process has the parent pid 0, as under `docker exec`.
 - The faster proof by seccomp's strict mode is gone. `cat` exits in a fraction of the time of a Python process.
 
+## An independent attempt to break it
+
+Real agents, with and without root, got about 420 grants with tasks and 460 with ranks, while the agent, the keeper, the supervisor or `cat` was
+killed or stopped at random. A lock that every process inherits showed whether a clean node was empty. No proof was false, no command started twice,
+and no exit code or missed start was wrong. An agent also took over from a killed one of 0.5.0, and the reverse. Over 3,000 grants, descriptors, threads
+and mounts were constant, and the supervisor's resident set rose from 25 to 35 MB in the first thousand and by 1 MB after that.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| Commands outlived the kernel timer | A parent-death signal follows the exit of a thread, and `cat`'s parent also made file calls. SIGKILL does not end a FUSE request that the server has read | That thread only waits, so a grant has one more |
+| A node never became clean | A supervisor that stopped directly after its fork held the socket whose end meant the keeper's death | The agent watches the keeper's pidfd, and finds the supervisor by its process group |
+| A close took 35 s | Before the keeper's first answer the supervisor's pid is 0, whose CPU clock is the caller's, so it looked busy | Pid 0 has no CPU time |
+| Later mounts were never visible | Containments copied the supervisor's mount namespace, which gets none from a private root | The supervisor stays in the agent's, and keeps its own `/proc` as a descriptor |
+| Short grants leaked threads and descriptors | Each grant and each end restarted the timer that releases ended containments | It is postponed by at most 1 s |
+| The next owner ran at nice 19 | A command can write `/proc/self/autogroup`, and all share the keeper's session | Each grant resets it |
+| A grant got outdated groups | The age of a blocked early lookup counted from the grant | It counts from the lookup's start |
+
+**A wrong guess:** that a task whose orphans keep exiting would leave no listing complete, and so hold up all outcomes. With 500 orphans and several
+loops of forks on four cores, other tasks' outcomes took at most 0.4 s. Many more cores were not tried.
+
 ## Results
 
 `storm.py --static --count 20 --warm-up 0 --task-duration 600 --pause 0.7 --node-cpu-time` took 300 of 1,000 real nodes on a quiet machine of 32

@@ -460,3 +460,21 @@ os.register_at_fork(after_in_child=stall_supervisor)
             await run_script(await site.grant_to_pilot(3), 1, "true")
 
     asyncio.run(run_test())
+
+
+@requires_root
+def test_nice_value_of_the_session_does_not_reach_the_next_owner():
+    async def run_test():
+        async with open_patched_site("") as site:
+            pilot = await site.grant_to_pilot(1, user="nobody")
+            # The kernel accepts one such write in 0.1 s on the whole machine. Without autogroups, all pass.
+            script = "[ -e /proc/self/autogroup ] || exit 0; {}"
+            await run_script(
+                pilot, 1, script.format("until echo 19 >/proc/self/autogroup; do sleep 0.1; done")
+            )
+            await site.revoke(2)
+            await run_script(
+                await site.grant_to_pilot(3), 2, script.format("grep ' 0$' /proc/self/autogroup")
+            )
+
+    asyncio.run(run_test())

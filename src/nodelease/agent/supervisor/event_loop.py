@@ -10,6 +10,7 @@ import select
 from collections import deque
 from typing import NoReturn, assert_never
 
+from nodelease import linux
 from nodelease.agent.account import Account
 from nodelease.agent.containment.cgroups import ContainmentCgroups
 from nodelease.agent.containment.channel import (
@@ -46,6 +47,16 @@ from nodelease.protocol.attempts import OutcomeKind, OutputChunk
 from nodelease.protocol.clock import read_clock_s
 
 _MAX_POLL_TIMEOUT_S = 3600.0
+
+
+def _reset_session_nice() -> None:
+    """All commands are in the keeper's session, and any of them can lower the priority of its autogroup."""
+    if linux.read_proc_file("self/autogroup").split()[-1:] not in ([], [b"0"]):
+        with (
+            contextlib.suppress(OSError),
+            open(linux.open_proc_path("self/autogroup", os.O_WRONLY), "w") as file,
+        ):
+            file.write("0")
 
 
 class EventLoop:
@@ -214,6 +225,8 @@ class EventLoop:
             if not armed_id:
                 os._exit(0)
         self._is_open = True
+        if not self._state.settings.shares_session:
+            _reset_session_nice()
         self._poller.register(self._state.sigchld_descriptor, select.POLLIN)
         self._threads.finish_blocked_calls()  # The previous containment may have read their SIGCHLD.
         self._pipes.open_grant(grant)
