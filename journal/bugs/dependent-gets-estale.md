@@ -31,7 +31,8 @@ only that list in its first wave, and a task with neither `after` nor a result d
 repeats the lookups since the last snapshot.
 
 - The two others may be of any directory. Otherwise a campaign with a directory for each stage would keep a wave of results for each.
-- An ESTALE that lasts for 1 s now fails the start as the node's error. The command used to start anyway, and all paths shared that second.
+- An ESTALE that lasts for 30 s now fails the start as the node's error. The command used to start anyway after 1 s. That second was too short
+  as a timeout: in a starved guest, one of 300 lookups failed for longer.
 - A request to a running worker had skipped every revalidation.
 - An absence is looked up again after its directory was opened, because the node's own check for `DIR/ID` has cached it.
 

@@ -35,6 +35,8 @@ sys.addaudithook(record_open)
 """
 STALE_OPEN_SCRIPT = """
 import errno, sys
+from nodelease.results import directories
+directories.PARENT_RETRY_DURATION_S = 0.1
 def fail_open(event, arguments):
     if event == "open" and str(arguments[0]).endswith("/stale"):
         raise OSError(errno.ESTALE, "Stale file handle")

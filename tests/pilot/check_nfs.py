@@ -15,7 +15,7 @@ from nodelease.pilot.queue.records import Admitted, Ended
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.attempts import Authority
 from nodelease.protocol.tasks import Submission, TaskSpec
-from nodelease.results.directories import publish_attempt, revalidate_directories
+from nodelease.results.directories import PARENT_RETRY_DURATION_S, publish_attempt, revalidate_directories
 from tests.pilot.test_lease_permits import RESTORED_EPOCH, has_permit
 from tests.pilot.test_publisher import append_success, append_tasks
 
@@ -102,7 +102,8 @@ def test_glob_of_a_dependent_needs_the_revalidation_of_its_launch(is_revalidated
     queue.append(Admitted(PARENT_COUNT + 1))
     launch = create_launch(Authority(1, b"", 1, 1), queue.tasks[PARENT_COUNT + 1], queue, "node", "p-a")
     with change_directory_continually(f"/srv/node/{suffix}"):
-        assert revalidate_directories(launch.stale_directories if is_revalidated else [directory])
+        directories = launch.stale_directories if is_revalidated else [directory]
+        assert revalidate_directories(directories, PARENT_RETRY_DURATION_S)
         row_count = len(glob.glob(f"{directory}/*/rows"))
     print(f"{is_revalidated=} {row_count=}")
     assert (row_count == PARENT_COUNT) == is_revalidated

@@ -96,8 +96,7 @@ def test_stale_directory_is_opened_again(monkeypatch, error_numbers, expected_pa
             raise OSError(error_numbers[len(paths) - 1], "planted")
         return open_file(path, flags)
 
-    monkeypatch.setattr(directories, "STALE_RETRY_DURATION_S", 600)
     with monkeypatch.context() as patch:
         patch.setattr(os, "open", fail_first_calls)
-        result = directories.revalidate_directories(["/dev/shm"])
+        result = directories.revalidate_directories(["/dev/shm"], 600)
     assert (paths, result) == (expected_paths, is_answered)

@@ -32,6 +32,7 @@ if TYPE_CHECKING:  # Every agent imports this module.
 STAGING_VARIABLE = "NODELEASE_STAGING_DIRECTORY"  # In a task's environment: `DIRECTORY/.attempts-PILOT`.
 RECEIPT_NAME = ".nodelease-result"  # In a published result: "QUEUE_ID ID TASK_DIGEST".
 STALE_RETRY_DURATION_S = 1.0
+PARENT_RETRY_DURATION_S = 30.0  # A sibling's start holds the lock for a whole call to a slow server.
 WRAPPER_ARGUMENT_COUNT = 4
 
 _STALE_RETRY_INTERVAL_S = 0.002
@@ -144,27 +145,29 @@ def publish_attempt(
     return True
 
 
-def revalidate_directories(directories: Iterable[Path | str]) -> bool:
+def revalidate_directories(
+    directories: Iterable[Path | str], timeout_s: float = STALE_RETRY_DURATION_S
+) -> bool:
     """Return whether the file system has answered each lookup, if only with an absence or a denial.
 
     An NFS client remembers that a name was absent, until it opens the directory of that name again.
 
     A kernel that still caches a published result under its attempt's name has to move that entry. It returns
     ESTALE instead while another attempt changes the staging directory, and one success settles it. Raise
-    that error if it lasts for `STALE_RETRY_DURATION_S`.
+    that error if it lasts for `timeout_s`.
     """
     error_numbers = set()
     for directory in directories:
-        if (error_number := _open_directory(directory)) == errno.ENOENT:
-            _open_directory(os.path.dirname(directory))
-            error_number = _open_directory(directory)
+        if (error_number := _open_directory(directory, timeout_s)) == errno.ENOENT:
+            _open_directory(os.path.dirname(directory), timeout_s)
+            error_number = _open_directory(directory, timeout_s)
         error_numbers.add(error_number)
     return error_numbers <= {0, errno.ENOENT, errno.ENOTDIR, errno.EACCES}
 
 
-def _open_directory(directory: Path | str) -> int | None:
+def _open_directory(directory: Path | str, timeout_s: float) -> int | None:
     """Return the errno, or 0."""
-    deadline_s = time.monotonic() + STALE_RETRY_DURATION_S
+    deadline_s = time.monotonic() + timeout_s
     while True:
         try:
             os.close(os.open(directory, os.O_RDONLY | os.O_DIRECTORY))

@@ -10,7 +10,7 @@ from msgspec import Struct
 from nodelease.agent.effects import StartProcess
 from nodelease.agent.supervisor.call_threads import CallThreads
 from nodelease.protocol.clock import read_clock_s
-from nodelease.results.directories import revalidate_directories
+from nodelease.results.directories import PARENT_RETRY_DURATION_S, revalidate_directories
 
 TIMEOUT_S = 1.0
 
@@ -57,7 +57,8 @@ class Revalidations:
 
 def _complete_revalidation(start: StartProcess, revalidations: list[Revalidation]) -> bool:
     optional = start.optional_directories
-    has_succeeded = revalidate_directories(each for each in start.stale_directories if each not in optional)
+    required = (each for each in start.stale_directories if each not in optional)
+    has_succeeded = revalidate_directories(required, PARENT_RETRY_DURATION_S)
     success_count = sum(revalidation.wait_for_end() for revalidation in revalidations)
     return has_succeeded and success_count == len(optional)
 
