@@ -213,6 +213,29 @@ def test_pages_come_from_known_pilot_without_a_scheduler(mock_api, create_client
     assert [task.id for task in tasks] == [1, 2, 3]
 
 
+def test_moved_pilot_is_found_behind_a_frozen_replica_and_a_slow_leader(mock_api, create_client):
+    summary = TaskSummary({"queued": 2}, is_pilot_active=True)
+    route = create_route("GET", "/v1/pilots/tomo/tasks/summary", lambda _: summary)
+    old_pilot, new_pilot = mock_api.start_server(route), mock_api.start_server(route)
+    has_moved = False
+
+    async def open_or_freeze(request):
+        if has_moved:
+            await asyncio.Event().wait()
+        return create_response(create_pilot(old_pilot))
+
+    async def open_slowly(request):
+        await asyncio.sleep(0.5)  # More than a lookup has left after a timeout.
+        return create_response(create_pilot(new_pilot if has_moved else old_pilot))
+
+    handlers = (open_or_freeze, open_slowly)
+    client = create_client(*(mock_api.start_server(web.post("/v1/pilots/tomo/open", h)) for h in handlers))
+    assert client.get_task_summary("tomo") == summary
+    has_moved = True
+    mock_api.stop_server(old_pilot)
+    assert client.get_task_summary("tomo") == summary
+
+
 def test_wait_ends_with_pilot_or_at_timeout(mock_api, create_client):
     state = "queued"
     summary = TaskSummary({"queued": 2}, is_pilot_active=False)

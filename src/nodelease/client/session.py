@@ -171,6 +171,7 @@ class Session:
             return address
         if address is not None:
             deadline_s = min(deadline_s or math.inf, read_clock_s() + PILOT_LOOKUP_TIMEOUT_S)
+        first_address = self._leader
         try:
             path = f"/v1/pilots/{pilot}/open"
             opened = await self.request("POST", path, Pilot, wait_s=PILOT_OPEN_WAIT_S, deadline_s=deadline_s)
@@ -179,6 +180,8 @@ class Session:
         except UnavailableError:
             if address is None:
                 raise
+            if self._leader == first_address:  # A silent replica would use up every lookup's timeout.
+                self._leader = await self._get_replica(first_address, 1)
             return address
         address = self._pilot_addresses[pilot] = get_address(endpoint)
         return address
