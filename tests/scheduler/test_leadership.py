@@ -76,6 +76,7 @@ def find_resignation_time(counts, *, has_stalled_request=False, report_count=80,
     """The leader measures `counts` every 0.25 s. Its rival answers at once, `report_count` times."""
     decision = LeadershipDecision("a")
     decision.set_role("leader")
+    decision.record_call("b", None)
     for index in range(80):
         now_s, report_time_s = index / 4, min(index, report_count - 1) / 4
         rival = ReplicaReport(report_time_s, 100, can_lead=True, answered_times_s={"a": report_time_s})
@@ -93,6 +94,8 @@ def find_resignation_time(counts, *, has_stalled_request=False, report_count=80,
 
 
 STALLED = {"has_stalled_request": True, "has_sent_data": True}
+CLOSED_PORT = {"calls": {"a": REFUSAL}}
+RELAYED = CLOSED_PORT | {"relay_target": "a"}
 
 
 @pytest.mark.parametrize(
@@ -109,6 +112,12 @@ STALLED = {"has_stalled_request": True, "has_sent_data": True}
         pytest.param({"agents": 26}, STALLED, 2.25, id="request_and_over_a_quarter"),
         pytest.param({"agents": 0}, STALLED | {"has_sent_data": False}, 2.25, id="request_and_keepalive"),
         pytest.param({"agents": 0}, STALLED | {"has_resigned": True}, 0.25, id="request_and_hold_down"),
+        pytest.param({}, CLOSED_PORT, 2.25, id="port"),
+        pytest.param({}, RELAYED, 0.25, id="port_and_relay"),
+        pytest.param({}, RELAYED | {"has_resigned": True}, 0.25, id="relay_and_hold_down"),
+        pytest.param({}, RELAYED | {"relay_target": "c"}, 2.25, id="relay_to_former_leader"),
+        pytest.param({}, RELAYED | {"calls": {"a": None}}, None, id="fault_of_the_client"),
+        pytest.param({"agents": 49}, {"relay_target": "a"}, 2.25, id="relay_and_other_part"),
         pytest.param({"commit_s": 0.5}, {"max_commit_s": 0.1}, 2.0, id="slow_commits"),
         pytest.param({"commit_s": 0.5}, {"max_commit_s": 0.2}, None, id="all_commits_slow"),
         pytest.param({"commit_s": 0.2}, {}, None, id="harmless_commits"),
@@ -143,6 +152,13 @@ def test_short_faults_of_different_parts_are_not_added():
         decision.start_measurement(now_s)
         decision.finish_measurement(PeerCounts(0, 2) if now_s % 2 else PeerCounts(10, 0))
         assert decision.compare_replicas(now_s) is None
+
+
+def test_relay_is_published_at_once_and_expires():
+    decision = LeadershipDecision("b")
+    decision.record_relay("a", 0)
+    assert decision.has_news
+    assert [decision.take_report(now_s).relay_target for now_s in (0, 2, 4)] == ["a", "a", ""]
 
 
 def test_report_of_a_dead_replica_expires():

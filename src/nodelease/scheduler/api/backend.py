@@ -66,6 +66,9 @@ class Backend(Protocol):
     async def find_leader(self, other_than: str, wait_s: float) -> str | None:
         """Return the `host:port` of the leader that the replica knows, as soon as it is not `other_than`."""
 
+    async def start_relay(self, address: str) -> bool:
+        """A client cannot reach `address`. Return whether that is the leader's."""
+
     async def render_metrics(self) -> bytes: ...
 
     async def save_revocation(self, digest: str, record: bytes) -> None: ...

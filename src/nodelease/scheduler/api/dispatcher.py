@@ -72,6 +72,12 @@ class Dispatcher:
         await self._replica.wait_until(lambda: self._get_leader_address() not in (None, other_than), wait_s)
         return self._get_leader_address()
 
+    async def start_relay(self, address: str) -> bool:
+        if (name := self._replica.election.leader_name) is None or address != self._get_leader_address():
+            return False
+        self._replica.leadership.decision.record_relay(name, read_clock_s())
+        return True
+
     async def _get_leader(self) -> Leader | Answer:
         """Return the leader of this replica, or the redirect to another."""
         replica = self._replica

@@ -46,7 +46,7 @@ class LeaderRelay:
         try:
             return await handler(request)
         except web.HTTPTemporaryRedirect:
-            if address not in self._other_addresses or address != await self._backend.find_leader("", 0.0):
+            if address not in self._other_addresses or not await self._backend.start_relay(address):
                 raise
         body = await request.read()
         async with asyncio.TaskGroup() as group:

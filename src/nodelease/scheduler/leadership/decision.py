@@ -23,6 +23,7 @@ STALLED_REQUEST_S = 1.5  # A request counts as stalled for this long.
 CUT_OFF_FACTOR = (
     4  # A stalled request needs no confirmation if a follower reaches this many times the agents.
 )
+RELAY_MEMORY_S = 3.0  # A client's failure to reach the leader counts for this long.
 BUSY_MEMORY_S = 3.0
 COMMIT_SAMPLE_COUNT = 2
 
@@ -60,6 +61,7 @@ class LeadershipDecision:
         self._commit_durations_s = deque([0.0], maxlen=COMMIT_SAMPLE_COUNT)
         self._commit_start_times_s = deque([-math.inf], maxlen=COMMIT_SAMPLE_COUNT)
         self._busy_at_s = self._stalled_at_s = self._resigned_at_s = -math.inf
+        self._relay_target, self._relayed_at_s = "", -math.inf
         self._suspicion: _Suspicion | None = None
         self._fault_times_s: dict[tuple[str, Part], float] = {}  # When each began.
         self.faults: list[tuple[str, Fault]] = []  # Of any replica, once they have lasted `CONFIRMATION_S`.
@@ -93,6 +95,17 @@ class LeadershipDecision:
     def record_stalled_request(self, now_s: float) -> None:
         """An urgent request waits for nodes, and most of a sample of all nodes have not answered either."""
         self._stalled_at_s = now_s
+
+    def record_relay(self, leader_name: str, now_s: float) -> None:
+        """A client cannot reach `leader_name`, and asks this follower to forward its call."""
+        self.has_news |= leader_name != self._get_relay_target(now_s)
+        self._relay_target, self._relayed_at_s = leader_name, now_s
+
+    def _get_relay_target(self, now_s: float) -> str:
+        return self._relay_target if now_s < self._relayed_at_s + RELAY_MEMORY_S else ""
+
+    def _has_stalled_client(self, now_s: float) -> bool:
+        return any(report.relay_target == self._name for report in self._get_current_reports(now_s).values())
 
     @property
     def latest_commit_s(self) -> float:
@@ -130,6 +143,7 @@ class LeadershipDecision:
             format_version=FORMAT_VERSION,
             needs_answers=self.needs_answers(now_s),
             has_stalled_request=self._has_stalled_request(now_s),
+            relay_target=self._get_relay_target(now_s),
         )
 
     def _build_report(self, now_s: float) -> ReplicaReport:
@@ -199,6 +213,8 @@ class LeadershipDecision:
             and rival.agent_count >= max(1, CUT_OFF_FACTOR * self._counts.agent_count)
         ):
             required_time_s = suspicion.measured_at_s
+        elif suspicion.part == "clients" and self._has_stalled_client(now_s):
+            required_time_s = suspicion.noticed_at_s
         else:
             duration_s = HOLD_DOWN_CONFIRMATION_S if rival.has_resigned else CONFIRMATION_S
             required_time_s = max(suspicion.noticed_at_s, suspicion.began_at_s + duration_s)

@@ -37,3 +37,4 @@ class ReplicaReport(Struct, frozen=True, array_like=True):
     # The `time_s` of the others' reports that it had read before it measured these counts.
     answered_times_s: dict[str, float] = {}
     format_version: int = 1  # The highest of the ledger that it reads.
+    relay_target: str = ""  # The leader that one of its clients has recently failed to reach.
