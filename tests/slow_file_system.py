@@ -35,7 +35,8 @@ class SlowFileSystem:
         path.symlink_to(self.mount_point)
 
     def set_sync_delay(self, delay_s):
-        (self.backing_directory / _SYNC_DELAY_NAME).symlink_to(str(delay_s))
+        (path := self.backing_directory / _SYNC_DELAY_NAME).unlink(missing_ok=True)
+        path.symlink_to(str(delay_s))
 
     def has_held_lookup(self):
         return (self.backing_directory / HELD_NAME).exists()

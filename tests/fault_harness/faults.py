@@ -10,8 +10,10 @@ import signal
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from nodelease.linux import open_pidfd
+from nodelease.local.leaders import read_scheduler_status
 from nodelease.verify.waiting import wait_until
 from tests.cluster.support import inject_fault
 
@@ -36,7 +38,10 @@ FAULTS = [
 
 def select_processes(cluster, target, generator):
     def find_processes():
-        processes = cluster.list_processes()
+        processes = cluster.list_processes(marks_leaders=target in ("store_leader", "store_follower"))
+        if target == "scheduler_leader":  # Without a wait for a silent member of the store.
+            status = read_scheduler_status(cluster.client_config_path)
+            return [process for process in processes if status and process.name == status.leader]
 
         def select(prefix, is_leader=False):
             return [p for p in processes if p.name.startswith(prefix) and p.is_leader == is_leader]
@@ -47,13 +52,28 @@ def select_processes(cluster, target, generator):
         pilots = [process for process in processes if process.role == "pilot"]
         pilot_directories = [pilot.data_directory for pilot in pilots]
         return {
-            "scheduler_leader": select("scheduler", is_leader=True),
+            "store1": select("store1"),
             "store_leader": select("store", is_leader=True),
             "pilots": pilots,
             "service_host": [p for p in select("service") if p.data_directory in pilot_directories][:1],
         }[target]
 
     return wait_until(find_processes, RECOVERY_TIMEOUT_S, target)
+
+
+def read_process_file(process, name):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{process.pid}/{name}").read_bytes()
+    return b""
+
+
+def list_children(processes):
+    """An agent's children are its keeper and its copier, and the keeper's child is the supervisor."""
+    return [
+        replace(process, pid=int(pid))
+        for process in processes
+        for pid in read_process_file(process, f"task/{process.pid}/children").split()
+    ]
 
 
 def save_old_disks(cluster):

@@ -11,7 +11,9 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from nodelease import linux
 from nodelease.local.cluster import LocalCluster
+from nodelease.verify.waiting import start_thread
 
 CLONE_NEWNS = 0x0002_0000
 CLONE_NEWNET = 0x4000_0000
@@ -91,6 +93,20 @@ class RoutedCluster(LocalCluster):
             run_ip_commands(f"rule delete {rule}" for rule in rules)
 
     @contextlib.contextmanager
+    def apply_firewall_rules(self, rules):
+        """Apply the nftables `rules` to the packets that the router forwards, and to those of clients."""
+        table = f"table ip fault{next(self._rule_priorities)}"
+        chains = [
+            f"chain {h} {{\ntype filter hook {h} priority 0; {rules}\n}}" for h in ("forward", "output")
+        ]
+        script = "\n".join([f"{table} {{", *chains, "}\n"])
+        subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["nft", f"delete {table}"], check=True)
+
+    @contextlib.contextmanager
     def refuse_connections(self, source_names, destination_host):
         """Make the named daemons' machines answer for `destination_host`, on which nothing listens there."""
 
@@ -111,11 +127,14 @@ class RoutedCluster(LocalCluster):
                 self._namespaces[daemon.name] = create_machine(daemon.name, daemon.host)
 
         def launch(daemon):
+            if daemon.kind == "node":  # A mount in the agent's namespace then reaches only its own commands.
+                linux.enter_mount_namespace()
+                subprocess.run(["mount", "--make-rshared", "/"], check=True)
             with enter_namespace(self._namespaces[daemon.name]):
                 LocalCluster._launch_daemons(self, [daemon])
 
-        with ThreadPoolExecutor(8) as executor:
-            list(executor.map(launch, daemons))
+        with ThreadPoolExecutor(8) as executor:  # No thread is reused, because it keeps the mount namespace.
+            list(executor.map(lambda daemon: start_thread(lambda: launch(daemon)).result(), daemons))
 
 
 def create_machine(name, host):

@@ -5,22 +5,23 @@ import contextlib
 import os
 import re
 import signal
-import subprocess
 import time
 from datetime import timedelta
 from pathlib import Path
 
 import pytest
-from aetcd import rpc
 
 from nodelease import AsyncClient, Client, certificates
 from nodelease.config import load_site_config
 from nodelease.protocol.coroutines import run_synchronously
-from nodelease.store.client import StoreClient
-from nodelease.store.status import get_store_status
 from nodelease.verify.waiting import start_thread, wait_until
 from tests.cluster.support import inject_fault
-from tests.fault_harness.network import CLIENT_HOST
+from tests.fault_harness.gray_faults import (
+    FIREWALL_RULES,
+    create_firewall_fault,
+    list_member_states,
+    slow_down_raft_leader,
+)
 from tests.slow_file_system import mount_slow_file_system
 
 NODE_COUNT = 6
@@ -30,43 +31,22 @@ OBSERVATION_S = 15.0
 CERTIFICATE_LIFETIME_S = 45
 REQUEST = {"nodes": 2, "deadline_s": 5, "walltime_s": 5, "environment": {"MODULES": os.urandom(1500).hex()}}
 FAILED_CALL = "completes no full-size call to its http_address .* reports: "
-# By fault: the rules of the router's firewall, and the warning. Without a warning, the leader must stay.
-FAULTS = {
-    "rejected_port": ("ip daddr {leader} tcp dport {port} reject", FAILED_CALL + "Connection refused"),
-    "dropped_port": ("ip daddr {leader} tcp dport {port} drop", FAILED_CALL + "no connection"),
-    "one_reachable_replica": (
-        "ip daddr {{ {leader}, {follower} }} tcp dport {port} drop",
-        FAILED_CALL + "no connection",
-    ),
-    "small_mtu": (
-        "ip daddr {leader} meta length > 1500 drop; ip saddr {leader} meta length > 1500 drop",
-        FAILED_CALL + "the transfer stalls",
-    ),
-    "cut_from_service_hosts": ("ip saddr {leader} ip daddr {{ {services} }} drop", "reaches 0 service hosts"),
-    "cut_from_nodes": ("ip saddr {{ {nodes} }} ip daddr {leader} drop", "reaches 0 agents"),
-    "cut_gateways": ("ip saddr {{ {nodes} }} ip daddr {leader} drop", "reaches 0 agents"),
-    "expired_certificate": ("", FAILED_CALL + "certificate has expired"),
-    "slow_disk": ("", "store member store1 has a slow disk"),
-    "rejected_client": ("ip saddr {client} ip daddr {leader} reject", None),
-    "dropped_client": ("ip saddr {client} ip daddr {leader} drop", None),
-    "small_mtu_of_client": ("ip saddr {client} ip daddr {leader} meta length > 1500 drop", None),
-    "paused_agents": ("", None),
+# The warning by fault. Without a warning, the leader must stay.
+EXPECTED_WARNINGS = {
+    "rejected_port": FAILED_CALL + "Connection refused",
+    "dropped_port": FAILED_CALL + "no connection",
+    "one_reachable_replica": FAILED_CALL + "no connection",
+    "small_mtu": FAILED_CALL + "the transfer stalls",
+    "cut_from_service_hosts": "reaches 0 service hosts",
+    "cut_from_nodes": "reaches 0 agents",
+    "cut_gateways": "reaches 0 agents",
+    "expired_certificate": FAILED_CALL + "certificate has expired",
+    "slow_disk": "store member store1 has a slow disk",
+    "rejected_client": None,
+    "dropped_client": None,
+    "small_mtu_of_client": None,
+    "paused_agents": None,
 }
-
-
-def add_firewall_rules(cluster, leader, rules):
-    hosts = cluster.list_hosts("scheduler")
-    rules = rules.format(
-        leader=hosts.pop(leader),
-        follower=min(hosts.values()),
-        client=CLIENT_HOST,
-        port=load_site_config(cluster.site_config_path).scheduler[0].http_address.rpartition(":")[2],
-        services=", ".join(cluster.list_hosts("service").values()),
-        nodes=", ".join(cluster.list_hosts("node").values()),
-    )
-    chains = [f"chain {h} {{\ntype filter hook {h} priority 0; {rules}\n}}" for h in ("forward", "output")]
-    script = "\n".join(["table ip fault {", *chains, "}\n"])
-    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
 
 def shorten_first_certificate(monkeypatch):
@@ -91,28 +71,6 @@ def wait_for_leader_expiry(cluster, client):
     )
 
 
-async def make_first_member_lead(config):
-    async with StoreClient(config, "store1") as client:
-        statuses = [await channel.get_status(TIMEOUT_S) for channel in client.channels]
-        index = next(index for index, s in enumerate(statuses) if s.leader == s.header.member_id)
-        request = rpc.MoveLeaderRequest(targetID=statuses[0].header.member_id)
-        await client.channels[index].maintenance.MoveLeader(request, timeout=TIMEOUT_S)
-
-
-def list_member_states(cluster):
-    status = asyncio.run(get_store_status(load_site_config(cluster.site_config_path), "store1"))
-    return [member.state for member in status.members]
-
-
-def slow_down_raft_leader(cluster, file_system):
-    (member,) = [process for process in cluster.list_processes() if process.name == "store1"]
-    with inject_fault(cluster, [member], signal.SIGKILL):
-        file_system.replace_directory(Path(member.data_directory, "member/wal"))
-    wait_until(lambda: list_member_states(cluster)[0] in ("follower", "leader"), TIMEOUT_S, "store1")
-    asyncio.run(make_first_member_lead(load_site_config(cluster.site_config_path)))
-    file_system.set_sync_delay(0.3)
-
-
 def send_request(cluster, is_async):
     """Each request has a new client, as on the command line. Return the answer and its time."""
 
@@ -129,9 +87,9 @@ def send_request(cluster, is_async):
 @pytest.mark.slow
 def test_leader_with_a_rejected_port_is_replaced_and_named_in_the_metrics(start_routed_cluster):
     cluster = start_routed_cluster(1, 1, replicas=3)
-    with Client(cluster.client_config_path, timeout_s=TIMEOUT_S) as client:
+    with Client(cluster.client_config_path, timeout_s=TIMEOUT_S) as client, contextlib.ExitStack() as stack:
         leader = client.get_status().leader
-        add_firewall_rules(cluster, leader, FAULTS["rejected_port"][0])
+        stack.enter_context(create_firewall_fault(cluster, [leader], "rejected_port"))
         assert client.get_status().leader != leader
         expected_line = f'nodelease_replica_fault{{part="clients",replica="{leader}"}} 1.0'.encode()
 
@@ -144,9 +102,9 @@ def test_leader_with_a_rejected_port_is_replaced_and_named_in_the_metrics(start_
 
 @pytest.mark.release
 @pytest.mark.cores(4)
-@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("fault", EXPECTED_WARNINGS)
 def test_service_returns_under_a_gray_fault(start_routed_cluster, tmp_path, monkeypatch, fault):
-    rules, expected_warning = FAULTS[fault]
+    expected_warning = EXPECTED_WARNINGS[fault]
     with contextlib.ExitStack() as stack:
         if fault == "expired_certificate":
             shorten_first_certificate(monkeypatch)
@@ -159,10 +117,10 @@ def test_service_returns_under_a_gray_fault(start_routed_cluster, tmp_path, monk
         if fault == "expired_certificate":
             wait_for_leader_expiry(cluster, client)
         elif fault == "slow_disk":
-            slow_down_raft_leader(cluster, file_system)
+            stack.enter_context(slow_down_raft_leader(cluster, file_system, 0.3))
         before = client.get_status()
-        if rules:
-            add_firewall_rules(cluster, before.leader, rules)
+        if fault in FIREWALL_RULES:
+            stack.enter_context(create_firewall_fault(cluster, [before.leader], fault))
         started_at_s, requests = time.monotonic(), []
         if fault == "paused_agents":
             with inject_fault(

@@ -128,11 +128,16 @@ class LocalCluster:
     def read_topology(self) -> Topology:
         return self._state.read_manifest().topology
 
-    def list_processes(self, *, include_exited: bool = False) -> list[LocalProcess]:
-        """Return the live daemons and pilots, including those that a signal has stopped."""
+    def list_processes(
+        self, *, include_exited: bool = False, marks_leaders: bool = True
+    ) -> list[LocalProcess]:
+        """Return the live daemons and pilots, including those that a signal has stopped.
+
+        `marks_leaders` queries the store and the schedulers, which takes seconds while one is silent.
+        """
         daemons = self.read_topology().list_daemons()
         leaders: set[str] = set()
-        if self._list_running_names():
+        if marks_leaders and self._list_running_names():
             leaders = find_leaders(load_site_config(self.site_config_path), self.client_config_path)
         processes, pilots = [], []
         for daemon in daemons:

@@ -108,7 +108,7 @@ def _start_late_in_stopped_init(record):
     owners = {f"urgent:{call.id}" for call in record.urgent_calls}
     execution = next(e for e in record.executions if e.owner in owners)
     execution.times["spawn"] += 60
-    record.faults.append(Fault("inits", "stop", [execution.node], execution.start_time))
+    record.faults.append(Fault("supervisors", "stop", [execution.node], execution.start_time))
 
 
 def _report_successes_as_timed_out(record):

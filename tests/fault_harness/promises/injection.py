@@ -5,9 +5,6 @@ import math
 import os
 import signal
 import time
-from pathlib import Path
-
-from msgspec.structs import replace
 
 from nodelease import Client
 from nodelease.protocol.errors import ConflictError
@@ -20,6 +17,8 @@ from tests.fault_harness.faults import (
     RECOVERY_TIMEOUT_S,
     create_fault,
     fill_disk,
+    list_children,
+    read_process_file,
     select_processes,
 )
 from tests.fault_harness.promises.record import Fault, retry_call
@@ -31,7 +30,7 @@ CONTROL_FAULTS = [fault for fault in FAULTS if fault[0] != "nodes"] + [
     ("queue_host", "isolate"),  # Its pilots are replaced while clients still reach them.
 ]
 NODE_FAULTS = [fault for fault in FAULTS if fault[0] == "nodes"] + [
-    *((target, kind) for target in ("keepers", "inits") for kind in ("kill", "stop")),
+    *((target, kind) for target in ("keepers", "supervisors") for kind in ("kill", "stop")),
     ("nodes", "drain"),
     ("nodes", "remove"),
     ("nodes", "lose_with_pilots"),
@@ -101,7 +100,7 @@ def interrupt_pilots(cluster, record, task_users, generator, is_finished):
                 time.sleep(0.002)
             with contextlib.suppress(ProcessLookupError), _record_fault(record, "pilot", kind, processes):
                 # The pid may have been reused during the wait.
-                processes = [p for p in processes if b"nodelease.pilot" in _read_process_file(p, "cmdline")]
+                processes = [p for p in processes if b"nodelease.pilot" in read_process_file(p, "cmdline")]
                 with create_fault(cluster, processes, kind) if processes else contextlib.nullcontext():
                     time.sleep(draw_duration(generator) if kind == "stop" else 0)
 
@@ -120,11 +119,14 @@ def fill_output_disk(cluster, record, generator, is_finished):
 
 
 def kill_containment(cluster, record, node):
-    """Kill the inits of `node`, which loses its rank and needs no repair."""
+    """Kill the supervisor of `node`, which loses its rank and needs no repair."""
     agents = [process for process in cluster.list_processes() if process.name == node]
-    with contextlib.suppress(ProcessLookupError), _record_fault(record, "inits", "kill", agents) as fault:
+    with (
+        contextlib.suppress(ProcessLookupError),
+        _record_fault(record, "supervisors", "kill", agents) as fault,
+    ):
         fault.names = [node]
-        with _create_node_fault(cluster, None, agents, "inits", "kill"):
+        with _create_node_fault(cluster, None, agents, "supervisors", "kill"):
             fault.applied_time = time.time()
 
 
@@ -158,20 +160,6 @@ def _record_fault(record, target, kind, processes):
         yield fault
     finally:
         fault.end_time = time.time()
-
-
-def _read_process_file(process, name):
-    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        return Path(f"/proc/{process.pid}/{name}").read_bytes()
-    return b""
-
-
-def _list_children(processes):
-    return [
-        replace(process, pid=int(pid))
-        for process in processes
-        for pid in _read_process_file(process, f"task/{process.pid}/children").split()
-    ]
 
 
 @contextlib.contextmanager
@@ -220,7 +208,7 @@ def _create_node_fault(cluster, client, agents, target, kind):
         time.sleep(1)
         _kill_pilots(cluster)
     else:
-        keepers = _list_children(agents)
-        processes = {"keepers": keepers, "inits": _list_children(keepers)}.get(target, agents)
+        keepers = list_children(agents)
+        processes = {"keepers": keepers, "supervisors": list_children(keepers)}.get(target, agents)
         with create_fault(cluster, processes, kind) if processes else contextlib.nullcontext():
             yield

@@ -30,7 +30,7 @@ def list_judged_losses(record):
     judged = []
     for call, executions in iterate_calls(record, "world_loss"):
         faults = list_run_faults(record, call, call.ended_answer.start_time, call.ended_time)
-        if [(fault.target, fault.kind) for fault in faults] == [("inits", "kill")]:
+        if [(fault.target, fault.kind) for fault in faults] == [("supervisors", "kill")]:
             started = [execution for execution in executions if execution.start_time < faults[0].start_time]
             if len(started) == NODE_COUNT:
                 judged.append((call, executions, faults[0]))
