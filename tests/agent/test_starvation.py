@@ -214,6 +214,16 @@ def test_paused_init_starts_its_command_before_the_walltime_ends():
     asyncio.run(run_command())
 
 
+def test_supervisor_that_was_stopped_on_an_idle_node_starts_the_next_rank():
+    async def run_command():
+        async with open_patched_site("") as site:
+            os.kill(list_supervisors(site)[0], signal.SIGSTOP)
+            grant_command(site, "exit 3")
+            await site.scheduler.receive(NodeReport, exit_code=3)
+
+    asyncio.run(run_command())
+
+
 def test_task_that_ends_while_all_daemons_of_its_node_are_paused_has_exited_after_the_lease():
     async def run_task():
         async with open_patched_site(RESUME_LEAD_SCRIPT.format(LEASE_S / 2)) as site:

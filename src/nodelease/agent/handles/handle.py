@@ -231,11 +231,11 @@ class Containment:
         if isinstance(command, KillAttempt):
             # The supervisor starts no attempt whose cancellation it reads together with its start.
             self._loop.call_soon(self._flush_and_resume)
-        elif isinstance(command, SignalProcesses | CloseContainment):
-            self._flush_and_resume()
-        elif not isinstance(command, OpenContainment | CheckExits) and not (
-            isinstance(command, StartProcess) and command.start_by_s is None
+        elif isinstance(command, SignalProcesses | CloseContainment) or (
+            isinstance(command, StartProcess) and command.start_by_s is not None
         ):
+            self._flush_and_resume()
+        elif not isinstance(command, OpenContainment | CheckExits | StartProcess):
             self._flush_commands()
         elif not self._is_flush_scheduled:
             # A Grant with its command, or the launches of one frame, wake the supervisor once.
@@ -245,7 +245,7 @@ class Containment:
     def _flush_and_resume(self) -> None:
         self._flush_commands()
         if self._supervisor is not None:
-            self._supervisor.resume()  # Only it can tell which attempts have already exited.
+            self._supervisor.resume()  # Only it can start a rank, or tell which attempts have exited.
 
     def _flush_commands(self) -> None:
         self._is_flush_scheduled = False
