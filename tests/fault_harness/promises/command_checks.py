@@ -28,12 +28,16 @@ def check_command_starts(record):
         if len(starts) != len(executions):
             yield f"a command has started twice on a node: {executions}"
     for call in record.urgent_calls:
-        is_granted = call.final_answer is not None and call.final_answer.status == "granted"
+        answer = call.final_answer  # A commit is `unavailable` if one of its ranks has missed the deadline.
+        is_granted = answer is not None and (
+            answer.status == "granted"
+            or (answer.status == "unavailable" and any(rank.state == "not_started" for rank in answer.ranks))
+        )
         deadline_time = call.sent_time + call.deadline_s
         for execution in commands[f"urgent:{call.id}"]:
             is_early = execution.start_time < call.sent_time + call.start_after_s - SEND_TIME_ERROR_S
             is_late = execution.times.get("spawn", 0) > deadline_time + CLOCK_TOLERANCE_S
-            if not (is_granted and execution.node in call.final_answer.nodes) or is_early or is_late:
+            if not (is_granted and execution.node in answer.nodes) or is_early or is_late:
                 yield f"{execution} is outside its grant: {call}"
 
 
