@@ -1,4 +1,8 @@
+import math
+import os
 from unittest.mock import Mock
+
+import pytest
 
 from nodelease.client import blocking_transport
 from nodelease.protocol.coroutines import run_synchronously
@@ -11,3 +15,16 @@ def test_close_tolerates_a_connection_that_another_thread_returns(monkeypatch):
     idle.append(Mock(close=lambda: idle.append(returned)))
     run_synchronously(transport.close())
     returned.close.assert_called_once_with()
+
+
+def test_failure_of_an_idle_connection_discards_the_others(monkeypatch):
+    """On a broken path, each would fail only after the kernel's timeout."""
+    monkeypatch.setattr(blocking_transport, "create_tls_context", Mock())
+    transport = blocking_transport.BlockingTransport(Mock())
+    connections = [Mock() for _ in range(5)]
+    transport._idle[os.getpid(), "host:1"].extend(connections)
+    transport._exchange = Mock(side_effect=ConnectionResetError)
+    with pytest.raises(ConnectionResetError):
+        run_synchronously(transport.send_request("host:1", "GET", "/", None, math.inf))
+    assert transport._exchange.call_count == 2
+    assert all(connection.close.called for connection in connections)

@@ -58,7 +58,10 @@ class BlockingTransport:
             except BaseException as error:
                 connection.close()
                 if is_reused and isinstance(error, ConnectionError | ssl.SSLError):
-                    continue  # The server closed the connection while it was idle.
+                    # The server has closed it, or its path has failed, which `ssl` can report as an end of
+                    # file. Each other connection would then wait for `ack_timeout_s` too.
+                    _close_connections(idle)
+                    continue
                 reload_authorities(self._context, self._config, error)
                 raise
             idle.append(connection)
