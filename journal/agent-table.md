@@ -62,8 +62,42 @@ sets in reverse order, an overestimated agent's clock, and a reused epoch. The l
 renewals after a Revoke or before a confirmation, the connection's boot id, and reports of a replaced connection. Nothing found a table that
 relabels a report with the present term.
 
+## Measurements
+
+`size_targets.py --slots 1 --task-duration 60 --job-duration 15 --jobs 2000` on 32 cores: 100,000 agents without sockets and 300 real pilots.
+That is less than the default of 10,000 jobs and 7 slots. Each figure is of one run. "Before" is 6bffc908, so the difference includes the set
+records, the table, the transitions by set and other changes of that morning, which were not timed separately.
+
+| Shifts of 10 s; the generator's lag has a p99 of at most 8 ms | Before | 0986b792 | With `MAX_DELIVERY_S` = 0.04 |
+| --- | --- | --- | --- |
+| The leader's share of a core without requests | 77% | 57% | |
+| 50 requests a second: p50, p99 | 0.308, 0.842 s | 0.044, 0.369 s | 0.070, 0.523 s |
+| 100 requests a second: p50, p99 (target 0.25 s: **missed**) | cut off by the timeout | 0.082, 0.394 s | 0.140, 0.735 s |
+| The gate | not run | not run | passed: 451,733 tasks, 1,530 requests |
+
+An earlier pair of runs had every phase, but the host starved the second one: its virtual CPUs waited 101 s, against 2.8 s. The gate did not run.
+
+| | Before | a5318662, starved |
+| --- | --- | --- |
+| 300 nodes: p50, max of 40 (target p99 0.2 s: **missed**) | 0.080, 0.628 s | 0.075, 0.568 s |
+| 10,000 nodes: p50, max (target 1.5 s: **missed**) | 4.8, 9.8 s | 1.9, 2.1 s |
+| 50 requests a second: p50, p99 | 0.41, 1.03 s | 3.5, 5.0 s |
+| 100 requests a second: p50, p99 | 2.8, 7.9 s | 6.6, 14.4 s |
+| Failover: max | 0.58 s | 0.55 s |
+| A request for every node | the leader loses its term | the same |
+
+The shifts of the starved run were worse than before. That did not recur, and its cause is not proven. The hypothesis that delivery slices of 5 ms
+delay the reports was wrong: slices of 40 ms were slower, so `MAX_DELIVERY_S` stays 0.005.
+
+Transitions, reports and their answers are handled by set, and nodes in the same state share one state object. In `leader_shift.py` with requests of
+1,000 nodes, that reduces the Python calls for one node's transfer and return from 550 to 276.
+
 ## Not done
 
+- **A request or job of the whole machine still deposes the leader:** its steps take up to 2.5 s. The xfail of `test_plan_cost.py` stays.
+- The leader still decides liveness, from the lists of node ids that the tables forward. `Ledger` is not split.
+- Most wire compatibility with releases before 0.5.0 remains.
+- Not measured: 200 requests a second, the cold start and a soak.
 - **A run's node list is still sent to each node,** so its bytes grow with the square of the run's size: 180 MB for 10,000 scattered nodes. The
   leader's share is now one copy for each gateway. A linear cost needs the agents to pass the list on among themselves, which those of 0.5.0 cannot.
 - A report with a time on the agent's clock, such as a holder's end, forms no set.
