@@ -6,6 +6,7 @@ REQUEST_COUNT large requests are divided among CLUSTER_COUNT tests, which can ru
 import math
 import os
 import random
+import shutil
 from collections import Counter
 from functools import partial
 
@@ -35,16 +36,15 @@ TIMEOUTS = {"store_election_timeout_s": Timeouts().store_election_timeout_s}  # 
 
 
 class SharedProgramWorkload(Workload):
-    """Urgent commands start through `program_path`, so they need its file system and the tasks do not."""
+    """Urgent probes use a copy of perl at `program_path`, so only they need its file system."""
 
     def __init__(self, config_path, evidence_directory, program_path):
         super().__init__(config_path, evidence_directory, task_duration_s=4.0, duration_sigma=0.5)
         self._program_path = program_path
-        program_path.write_text('#!/bin/sh\nexec "$@"\n')
-        program_path.chmod(0o755)
+        shutil.copy(self.evidence.command_prefix[0], program_path)
 
     def _create_urgent_command(self, owner, duration_s):
-        return [str(self._program_path), *super()._create_urgent_command(owner, duration_s)]
+        return [str(self._program_path), *super()._create_urgent_command(owner, duration_s)[1:]]
 
     def send_request(self, node_count):
         self.request_urgent(node_count, deadline_s=DEADLINE_S, grace_s=None, duration_s=0.05)
@@ -147,7 +147,7 @@ def test_requests_start_under_faults_without_rest(
         )
         for prefixes in TARGET_PREFIXES
     ]
-    program_path = file_systems["program_file_system"].backing_directory / "run"
+    program_path = file_systems["program_file_system"].backing_directory / "perl"
     with SharedProgramWorkload(cluster.client_config_path, tmp_path / "evidence", program_path) as workload:
         periods = run_load(
             cluster,
