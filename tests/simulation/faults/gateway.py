@@ -62,6 +62,7 @@ class GatewayProcess(Process):
         self._table.handle_agent_message(connection, message)
         if self._table.has_unsent_reports:
             self.call_later(self.loop.random.uniform(0, REPORT_INTERVAL_S), self._table.flush_reports)
+            self.call_later(STATUS_INTERVAL_S, self._table.flush_heartbeats)  # The message may be one.
         else:
             self.call_later(self.loop.random.uniform(0, STATUS_INTERVAL_S), self._table.flush_heartbeats)
 
