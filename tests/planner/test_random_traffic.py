@@ -86,12 +86,18 @@ REGRESSION_SEEDS = {
     "spare_victim_answers_at_the_commit": 22001260,
     "growth_outlasts_two_failovers": 21004263,
     "job_starts_beside_a_reservation_that_is_in_use": 23005144,
+    "later_job_keeps_a_node_emptied_for_growth": 700669103,
 }
 
 
 @pytest.mark.parametrize("seed", REGRESSION_SEEDS.values(), ids=REGRESSION_SEEDS)
 def test_oracle_finds_no_fault_in_a_rare_situation(seed):
     assert not run_seed(seed).violations
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loan brings the recipient to its max_nodes")
+def test_loan_displaces_no_node_that_is_emptied_for_growth():
+    assert not run_seed(838736568).violations
 
 
 def test_trace_is_independent_of_the_hash_seed():

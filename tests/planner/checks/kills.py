@@ -40,6 +40,7 @@ class EmptiedNode:
     recipients: set[str]  # The demands that could use it at `time_s`.
     is_excused: bool = False
     is_overdue: bool = False
+    checked_time_s: float = -math.inf  # The last time at which it was not overdue.
 
 
 @dataclass
@@ -181,7 +182,10 @@ class KillCheck(Check):
         if is_for_nobody:
             state.counts["nodes_emptied_without_cause"] += 1
             state.report_violation("kill_for_nobody", detail)
-        elif emptied.is_overdue:
+        elif emptied.is_overdue and not (
+            # An entry that arrived meanwhile may keep the node while it waits for its other nodes.
+            emptied.time_s < state.entries[owner].submit_time_s <= emptied.checked_time_s
+        ):
             state.report_violation("early_kill", detail)
 
     def _is_excused(self, emptied):
@@ -262,6 +266,8 @@ class KillCheck(Check):
             if not (emptied.is_excused or emptied.is_overdue):
                 emptied.is_excused = self._is_excused(emptied)
                 emptied.is_overdue = self._is_start_due(emptied)
+                if not emptied.is_overdue:
+                    emptied.checked_time_s = state.now_s
         conditions = {}
         for pilot in state.list_running_pilots():
             for name, tasks in pilot.tasks.items():
