@@ -86,5 +86,7 @@ submits waiting holders anew every 4 minutes.
 | 3 s | 100 of 100 | 0.37 s, 1.6 s | 85.2% | 4.7% |
 | 8 s | 40 of 40 | 0.47 s, 2.7 s | 91.6% | 2.1% |
 
-The rest is the handoff and the return, about 1 s for each node that a request takes. It was not measured on an idle host, and neither was
-`slurm_transfer.py` with 1,000 nodes. The scheduler's answer to the bridge takes 2 ms of CPU time for 1,000 holders, where it took under 1 ms, and 63 ms with 300 later reservations.
+The rest is the handoff and the return, about 1 s for each node that a request takes. That is the host's overload, and no timer: in a run of 20 requests that
+was starved further, and refused 3 at their deadline of 5 s, each of the two took from 0.1 s to over 4 s. On an idle host of 32 cores, with under 0.2 s of stolen time, three runs of 10 requests gave
+the pilots 93.2 to 93.3% and the commands 5.6%, with starts of at most 0.10 s. The code before the trial's fixes gave 93.1 to 93.3%.
+`slurm_transfer.py` with 1,000 nodes was not measured again. The scheduler's answer to the bridge takes 2 ms of CPU time for 1,000 holders, where it took under 1 ms, and 63 ms with 300 later reservations.
