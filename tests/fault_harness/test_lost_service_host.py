@@ -1,5 +1,6 @@
 """A pilot's calls while the machine of its process is lost: no packet arrives, and no connection is reset."""
 
+import contextlib
 import time
 
 import pytest
@@ -7,7 +8,6 @@ import pytest
 from nodelease import Client
 from nodelease.verify.waiting import start_thread, wait_until
 from tests.fault_harness.faults import select_processes
-from tests.fault_harness.test_gray_faults import add_firewall_rules
 
 TIMEOUT_S = 60
 MAX_STALL_S = 3.0
@@ -20,7 +20,7 @@ SCRIPT = "until test -e finish; do sleep 0.05; done"
 )
 def test_calls_move_to_another_host_with_the_running_tasks(start_routed_cluster, tmp_path, is_timed):
     cluster = start_routed_cluster(1, 2, replicas=3)
-    with Client(cluster.client_config_path, timeout_s=TIMEOUT_S) as client:
+    with Client(cluster.client_config_path, timeout_s=TIMEOUT_S) as client, contextlib.ExitStack() as stack:
         client.start_pilot("p", 1)
         client.submit_tasks("p", [["sh", "-c", SCRIPT]], working_directory=tmp_path)
         wait_until(lambda: client.list_tasks("p", state="running"), TIMEOUT_S, "the start of the task")
@@ -30,7 +30,7 @@ def test_calls_move_to_another_host_with_the_running_tasks(start_routed_cluster,
         client.submit_tasks("p", [["true"]])
 
         lost_at_s = time.monotonic()
-        add_firewall_rules(cluster, "scheduler1", f"ip saddr {address} drop; ip daddr {address} drop")
+        stack.enter_context(cluster.apply_firewall_rules(f"ip saddr {address} drop; ip daddr {address} drop"))
         (tmp_path / "finish").touch()
         client.submit_tasks("p", [["true"]])
         submission_s = time.monotonic() - lost_at_s
