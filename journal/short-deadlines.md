@@ -41,3 +41,27 @@ explanation, so it counts as failed. The forwarder now watches each attempt's ow
 The slow nodes set the 99th percentile: it is 2.48 s without a head's fault. The victims were lighter than the heavy storm's. They burned
 their cores, but the planner takes the youngest, and only 355 of 6,727 killed attempts had touched all of their memory. No disk was lost in
 this run; `tests/fault_harness/test_short_deadlines.py` has those faults.
+
+## Gray faults without rest
+
+`tests/fault_harness/test_continuous_faults.py` runs four sequences of faults at once, of 2 to 10 s each. On average 3.5 are active.
+These short runs had 40 real nodes on a shared host with a load average of 50 to 230, so their times show overload too.
+
+| Seed, cores | Large requests granted | Burst requests granted | Median | Gate |
+| --- | --- | --- | --- | --- |
+| 295535831, 4 and later 8 | 179 of 189 | 161 of 182 | 1.29 s | **Failed:** 3 requests that were committed at their deadline wrote a first record up to 0.6 s after it |
+| 667236540, 8 | 276 of 281 | 224 of 224 | 0.40 s | **Failed:** the probe's wrapper script had started, and then blocked on a hung mount. The probe is now one exec |
+| 1346484776, 8, with all fixes below | 264 of 267 | 154 of 154 | 0.22 s | Passed |
+
+Seven granted requests lacked a rank on a node whose fault began during the call. No rank's final state was false.
+
+| Cause of misses | Fix |
+| --- | --- |
+| Python's `ssl` reports the kernel's timeout as an end of file. The SDK took that for a connection closed while idle, and tried the next, at 0.8 s each. A burst leaves 14 | One such failure closes all idle connections to that address |
+| The agent answers probes without its supervisor, so a node with a stopped one passed them, and its rank never started | A rank's start resumes it |
+| A leader with a broken port waits 2 s, or 10 s once all replicas have resigned within a minute. This was read from the code before the first run | A follower publishes that a client needs a relay, and the failed test calls then suffice. The leader resigned about 3 s after the fault in the first run |
+| A leader that runs for 10 ms of every 100 keeps the lead, because a shortage of CPU time excuses it. It missed requests in the first two runs | None. Telling starvation from load needs a comparison with the followers' delays |
+| A stopped API process is replaced after 3 s. One request that was already late missed | None |
+| The store had no stable leader for 8 s: its leader got a small MTU just after another member's connections had been reset. The logs suggest half-open Raft streams. All three misses of the last run | None |
+
+The other misses of the first run were requests that a fault met after the host's overload had used most of their deadlines.
