@@ -33,6 +33,20 @@ An interpreter that only imports the libraries took 101, 114 and 107 ms in those
 
 Without Typer the libraries would load 23 ms sooner, but that takes a second parser or a rewrite of every command.
 
+The target is now 0.12 s until the command runs. These are the minimums of 15 alternating starts at `037699f8`, on a loaded host:
+
+| The interpreter imports | ms |
+| --- | --- |
+| Nothing | 16 |
+| `json`, `socket`, `ssl` and `tomllib`: a client that writes HTTP by hand | 46 |
+| `http.client`, `ssl`, `tomllib` and msgspec | 68 |
+| Those, `pathlib`, `signal` and `threading`, with `optparse`; Click; `argparse` and `shutil` | 82; 82; 84 |
+| The first four with Typer | 102 |
+| The SDK; the whole command | 126; 132 |
+
+Another parser gains about 20 ms, which alone does not reach the target. The SDK needs 58 ms more than its four libraries, so it comes first.
+Neither change is built.
+
 ## Frozen servers
 
 A stopped process still completes TCP handshakes, so only a timeout detects it. One long timeout uses up an
