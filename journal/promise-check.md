@@ -476,3 +476,15 @@ estimate of an exit's duration.
 | `test-operations` from 0.3.1, and the stored formats | Passed at `92f5192`, `96ff160` and `59edc54`, each with 2 skipped. At `73f23e4` the upgrade was first given a wrong path, and then passed. It also passed at `b8af24b` and `7ebb4ca` |
 | The examples and documented code of 0.3.1 | Passed at `96ff160` |
 | `three_failures` on 1,000 nodes; the load `contended` after `96ff160` | Not run |
+
+## After the probes, the API process and the persistent supervisor
+
+Both runs shared a host with a load average of 100 to 560. No check of ownership, tasks or results found a violation. Both failed, so no
+corruption of their records was tested.
+
+| Commit, seed | Violations |
+| --- | --- |
+| `a9de3cb0`, 3873222437 | Three ranks ran under a request that was `unavailable`, because the supervisor of its fourth was stopped. The check predated that status of a commit, and a rank's start now resumes the supervisor. Four late answers |
+| `abc75fa2`, 2213526064 | Six complete logs of two runs were reported as incomplete. All schedulers were killed 0.2 s after those ended, while the leader waited for the logs. Two late answers |
+
+All six late answers were `unavailable`, and came from `AsyncClient`, by 0.01 to 0.77 s. The blocking client had none, so starvation may not be the whole cause.
