@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-CLUSTER_FIXTURES = {"start_cluster", "start_module_cluster"}
+CLUSTER_FIXTURES = {"start_cluster", "start_module_cluster", "run_local"}
 CLUSTER_CORE_COUNT = 2
 # Most tests wait more than they compute, so on a smaller machine two tests share each core.
 MIN_UNSHARED_CORE_COUNT = 8
