@@ -102,3 +102,39 @@ node for nobody. Times are in ms, and 30 requests give no p99.
 The median of the medians is 230 ms against 213 ms. That is 8% more, but within the older version's range, and the medians rise with the steal
 in both versions. So these runs show no slowdown, and cannot exclude one of a few percent. A request above 1 s occurred in two runs of the new version and
 in one of the old. Their cause was not traced.
+
+## On one machine, with the persistent supervisor and node sets
+
+**The host was starved, so these runs show overload, not speed.** `storm.py --static --count 100 --warm-up 0.3` at `50720c0f` took 300 of 1,000
+real agents with 25 pilots on one VM of 32 cores, alternately with `bf90cf1b` (`--count 8`). That commit has no `--static`, so it was patched to run
+the same `probe.c`, with the same warm-up of 9 s. `floor.py --static --count 5` preceded each run. Three rounds were planned, and the time limit ended the second.
+
+| Run, in order | The gate | Start latency: p50, max | Regrowth: p50, max | The floor's p50 | Steal during the storm's script |
+| --- | --- | --- | --- | --- | --- |
+| `bf90cf1b`; 8 requests | Passed | 1.74, 3.71 s | 1.02, 2.99 s | 0.036 s | 3.7% |
+| `50720c0f`; 100 requests | Passed | 0.259, 0.967 s | 0.301, 2.03 s | 0.108 s | 6.2% |
+| The same with `--breakdown --node-cpu-time` | Not reached in 130 s | The first request took 19.7 s | | | Not recorded |
+| `bf90cf1b`; 8 requests | Passed | 8.23, 22.7 s | 9.30, 16.8 s | 1.33 s | 26% |
+| `50720c0f` | Not reached in 360 s | | | | The vCPUs waited 2,388 s for the host |
+
+The third run was terminated, and nothing checked that its daemons had ended. So they may have added to the load of the last two.
+
+| The one complete run at `50720c0f` | |
+| --- | --- |
+| The gate | **Passed**: 33,021 tasks, and 100 of 100 requests granted |
+| Start latency | **p50 259 ms**, p90 578 ms, **max 967 ms**. The fastest took 196 ms. 100 requests give no p99 |
+| The target, p50 <= 2 floors | **Missed**: 2.4 times this run's floor of 108 ms, which is itself three times the first run's |
+| The target, p99 <= 120 ms | **Missed** by every request |
+| Regrowth, target p50 <= 300 ms | **Missed**: p50 301 ms, max 2,033 ms |
+| Nodes emptied for nobody | **9**; the target is 0. The cause was not traced |
+| **Steps** | **p50; max**, in ms |
+| Request and plan | 5; 62 |
+| Intent, revocation, kill and proof | 164; 853. The floor's kill and proof: 89; 129 |
+| Commit and first start | 13; 26 |
+| Remaining starts | 75; 159. The floor's starts: 21; 30 |
+| Phases by node, shares of the cores, the last nodes, a cycle's CPU time | **Not measured**: they were the third run's |
+
+**What stands in the way next.** The step that ends with the proof is 63% of the median and the only one long enough to explain the tail. It was
+also two thirds in the [quiet runs](persistent-supervisor.md#results) at `77f7410d`. The remaining starts are 29%. The plan, the commit and the first start
+together take 18 ms, so the work of the nodes is the first thing to profile. These runs cannot tell whether the latency has changed since
+`77f7410d`. That needs a repeat on a quiet host, with `--breakdown`.
