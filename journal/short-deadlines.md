@@ -65,3 +65,23 @@ Seven granted requests lacked a rank on a node whose fault began during the call
 | The store had no stable leader for 8 s: its leader got a small MTU just after another member's connections had been reset. The logs suggest half-open Raft streams. All three misses of the last run | None |
 
 The other misses of the first run were requests that a fault met after the host's overload had used most of their deadlines.
+
+### 3,000 requests
+
+Four clusters of 40 real nodes ran at `a9f722fa` on one otherwise idle machine, with 8 cores each and 0.4% steal. One ended early with an error of the
+harness and has no figures: `pidfd_open` returned ENOENT for the pid of a fault's target, probably because a thread had reused it.
+
+| Seed | Large requests granted | Of those, a node failed during the call | Burst requests granted | p50, p99, max of the granted large ones, s | Gate |
+| --- | --- | --- | --- | --- | --- |
+| 2580344844 | 749 of 750 | 4 | 392 of 392 | 0.23, 3.8, 4.3 | Passed |
+| 3976998886 | 742 of 750 | 6 | 545 of 546 | 0.22, 3.6, 4.3 | Passed |
+| 1512067146 | 746 of 750 | 5 | 616 of 616 | 0.24, 4.0, 4.6 | Passed |
+
+That is **2,237 of 2,250, or 99.4%, so the target of 100% is missed**. No rank's state was false. The 14 misses, by their answers:
+
+| Count | Answer | Faults during the call; the causes were not traced |
+| --- | --- | --- |
+| 4 | `unavailable`, although every rank had started. `urgent show` later said `granted` | The leader was starved or killed, or had a small MTU |
+| 5 | `unavailable`, with one or two ranks that never started | A node's fault began during the call, beside a fault of the leader |
+| 4 | `unavailable`, and nothing started | The store's leader had a small MTU, and the scheduler's leader was killed or cut off from a rack |
+| 1 | `refused`: the deadline passed before the commit | Two successive faults of leaders, and a slow disk of the store |
