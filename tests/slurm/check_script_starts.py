@@ -35,7 +35,8 @@ def create_reservation(name, *fields):
 
 
 def test_no_task_is_killed_for_a_script_that_cannot_start(start_site, tmp_path):
-    site = start_site("Licenses=solver:2", partition="loan", max_nodes=2)
+    # A directory whose path has the job's id is not checked, and a short id can occur in `tmp_path`.
+    site = start_site("Licenses=solver:2", "FirstJobId=900001", partition="loan", max_nodes=2)
     fill_pool(site, 2)
     (tmp_path / "file").touch()
     check_refusal(site, tmp_path, "#!/bin/bsah", "interpreter /bin/bsah")
