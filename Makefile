@@ -11,9 +11,12 @@ install: .venv/installed
 .venv/installed: pyproject.toml constraints.txt
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "set PYTHON to Python 3.11 or later")'
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt --editable '.[dev]'
+	@# Unlike --constraint, the variable also reaches the environment in which pip builds.
+	PIP_CONSTRAINT=constraints.txt $(BIN)/pip install --quiet --disable-pip-version-check --editable '.[dev]'
 	@# A test reads only its data files.
 	$(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt --no-deps etspy
+	@# It excludes the current psutil, which only its local executor uses.
+	$(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt --no-deps psij-python pystache
 	touch $@
 
 demo: install

@@ -21,7 +21,7 @@ from functools import partial
 
 from command_line import create_parser, parse_count
 from scale_requests import Request, create_shift
-from scale_workload import BATCH_NODE_FRACTION, GROWTH_FACTOR, LONG_JOB_NODE_FRACTION
+from scale_workload import BATCH_NODE_FRACTION, GROWTH_FACTOR, describe_job
 
 from nodelease.config import SiteConfig, Timeouts
 from nodelease.protocol.allocation import Accept, Allocation, AllocationDelta, NodeCost, PilotHello, Renew
@@ -42,6 +42,7 @@ from nodelease.verify.workload import compute_pilot_sizes
 
 TICK_S = 0.015
 SLOT_COUNT = 7
+TASK_DURATION_S = 400.0
 GATEWAY_COUNT = 6  # Each sends one slice in a tick.
 NEVER_S = 1e8
 REAL_NODE_COUNT = 400
@@ -78,6 +79,8 @@ class Agent:
     def send_report(self) -> None:
         report = self.model.build_report(self._site.now_s)
         report.term, report.nonce = 1, self._nonce
+        if report.exit_code is not None:  # Real ranks write different output.
+            report.log_bytes = self.serial_number
         self._site.table.handle_agent_message(self, report)
 
     def _end_command(self, epoch: int) -> None:
@@ -140,11 +143,12 @@ class Site:
             self.advance_time(2 * TICK_S)
         self.advance_time(2.0)
         for index in range(options.jobs + 1):
-            node_count = batch_count if index % 2 else math.ceil(LONG_JOB_NODE_FRACTION * batch_count)
+            node_count, duration_s, walltime_s = describe_job(index, batch_count, options.job_duration)
+            self.durations_s[f"job:job{index}"] = duration_s
             job = JobSpec(
                 id=f"job{index}",
                 nodes=node_count,
-                walltime_s=3600,
+                walltime_s=walltime_s,
                 command=COMMAND,
                 labels={"agent": "model"},
             )
@@ -223,7 +227,10 @@ class Site:
     def _receive_from_table(self, message: FromTable) -> None:
         names = [self.names[number] for number in getattr(message, "serial_numbers", ())]
         if isinstance(message, SetReport):
-            self._inbox.append(partial(self.scheduler.handle_agent_messages, names, message.message))
+            variants = {self.names[number]: report for number, report in message.variants.items()}
+            self._inbox.append(
+                partial(self.scheduler.handle_agent_messages, names, message.message, variants=variants)
+            )
         elif isinstance(message, Heartbeats):
             self._inbox.append(partial(self.scheduler.handle_heartbeats, names))
 
@@ -242,6 +249,9 @@ class Site:
 
     def _renew_lease(self, name: str) -> None:
         costs, self._costs[name] = self._costs[name], []
+        nodes = list(self.scheduler.get_pilot(name).nodes)
+        for node in random.sample(nodes, round(len(nodes) * SLOT_COUNT / TASK_DURATION_S)):
+            costs.append(NodeCost(node, SLOT_COUNT, SLOT_COUNT * (self.now_s - random.random())))
         self._send_as_pilot(name, Renew(0.0, self._demands[name], costs, accepts_deltas=True))
         self.call_later(random.uniform(0.9, 1.1), partial(self._renew_lease, name))
 
@@ -292,7 +302,8 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--nodes", type=parse_count, default=100_000, help="model agents")
     parser.add_argument("--pilots", type=parse_count, default=300, help="pilots, of uneven size")
-    parser.add_argument("--jobs", type=parse_count, default=1000, help="waiting jobs")
+    parser.add_argument("--jobs", type=parse_count, default=10_000, help="waiting jobs")
+    parser.add_argument("--job-duration", type=parse_count, default=15, help="seconds of a long job")
     parser.add_argument("--rate", type=parse_count, default=100, help="requests a second in the shift")
     parser.add_argument("--profile", action="store_true", help="print a profile of each phase")
     options = parser.parse_args()

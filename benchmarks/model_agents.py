@@ -5,6 +5,7 @@ one checker serves real and model agents.
 """
 
 import asyncio
+import functools
 import math
 import os
 import signal
@@ -16,6 +17,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from nodelease.agent import ownership
 from nodelease.agent.effects import (
     RANK_ATTEMPT_ID,
     StartProcess,
@@ -51,6 +53,9 @@ TIMER_RESOLUTION_S = 0.001
 FINISH_POLL_INTERVAL_S = 0.5
 PROBE_ARGUMENTS = slice(4, 7)  # Of `Evidence.create_command`. Like the probe, a model ignores further ones.
 MODEL_LABELS = {"agent": "model"}
+
+# Real agents unpack a run's node list at the same time, each on its own machine.
+ownership.unpack_host_list = functools.lru_cache(maxsize=4)(ownership.unpack_host_list)
 
 
 class ModelProcess(NamedTuple):

@@ -16,12 +16,13 @@ from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 from model_agents import MODEL_LABELS
 
 from nodelease import Client
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import RefusedError
+from nodelease.protocol.errors import NotFoundError, RefusedError
 from nodelease.protocol.identifiers import format_owner
 from nodelease.protocol.tasks import TaskSpec
 from nodelease.verify.evidence import VARIANT_WEIGHTS, Execution
@@ -44,6 +45,20 @@ POLLS_PER_ROUND = 10  # In which every pilot's queue is read once.
 SUBMITTER_COUNT = 8
 CALLER_COUNT = 64  # Their calls to the scheduler share commits.
 ORDERED_JOB_COUNT = 50  # Later jobs are submitted in parallel, so their two kinds may not alternate.
+
+
+class ListedLoan(NamedTuple):
+    id: str  # It changes with each extension.
+    listed_at_s: float
+    return_times_s: tuple[float, ...]  # One for each id, the current one last.
+
+
+def describe_job(number: int, batch_node_count: int, long_duration_s: float) -> tuple[int, float, float]:
+    """Return its nodes, its duration and its walltime, with which a short job fits into no gap."""
+    walltime_s = long_duration_s + JOB_WALLTIME_MARGIN_S
+    if number % 2:
+        return batch_node_count, SHORT_JOB_DURATION_FRACTION * long_duration_s, walltime_s
+    return math.ceil(LONG_JOB_NODE_FRACTION * batch_node_count), long_duration_s, walltime_s
 
 
 class ScaleWorkload(Workload):
@@ -71,8 +86,8 @@ class ScaleWorkload(Workload):
         self._job_numbers, self._poll_numbers = itertools.count(), itertools.count()
         self._batch_node_count = math.ceil(BATCH_NODE_FRACTION * options.nodes)
         self._short_duration_s = SHORT_TASK_DURATION_FRACTION * options.job_duration
-        self._open_loans: dict[tuple[str, str], tuple[float, float]] = {}  # See `_record_loans`.
-        self._ended_loans: list[tuple[str, str, float, float]] = []
+        self._open_loans: dict[tuple[str, str], ListedLoan] = {}  # By node and owner.
+        self._ended_loans: list[tuple[str, str, ListedLoan]] = []
 
     def start_load(self, real_nodes: list[str], timeout_s: float) -> None:
         """The real nodes join last, so that they are spread over the pilots."""
@@ -135,17 +150,14 @@ class ScaleWorkload(Workload):
 
     def _submit_jobs(self, client: Client, job_count: int) -> None:
         def submit_job(number: int) -> None:
-            node_count, duration_s = self._batch_node_count, self._options.job_duration
-            if number % 2:
-                duration_s *= SHORT_JOB_DURATION_FRACTION
-                walltime_s = self._options.job_duration  # It must not fit into any gap.
-            else:
-                node_count, walltime_s = math.ceil(LONG_JOB_NODE_FRACTION * node_count), duration_s
+            node_count, duration_s, walltime_s = describe_job(
+                number, self._batch_node_count, self._options.job_duration
+            )
             client.submit_job(
                 self.evidence.create_command(format_owner("job", f"job{number}"), duration_s),
                 id=f"job{number}",
                 nodes=node_count,
-                walltime_s=walltime_s + JOB_WALLTIME_MARGIN_S,
+                walltime_s=walltime_s,
                 labels=MODEL_LABELS,
                 working_directory="/",
             )
@@ -214,7 +226,7 @@ class ScaleWorkload(Workload):
                 self._submit_tasks(client, pilot.name, math.ceil(max_count - queued_count))
 
     def _record_loans(self, client: Client) -> None:
-        """Keep, by node and owner, when each loan was last listed and its return time.
+        """Keep, by node and owner, when each loan was last listed and its return times.
 
         The poll interval is shorter than the time from a loan's last extension until its former return time.
         """
@@ -223,12 +235,16 @@ class ScaleWorkload(Workload):
         offset_s = read_clock_s() - time.time()
         previous_loans, self._open_loans = self._open_loans, {}
         for loan in loans:
-            owner, times_s = format_owner("pilot", loan.pilot), (sent_at_s, loan.return_time + offset_s)
-            self._open_loans.update(((node, owner), times_s) for node in loan.nodes)
+            owner = format_owner("pilot", loan.pilot)
+            for node in loan.nodes:
+                previous = previous_loans.get((node, owner), ListedLoan("", 0.0, ()))
+                times_s = previous.return_times_s[: -1 if previous.id == loan.id else None]
+                times_s += (loan.return_time + offset_s,)
+                self._open_loans[node, owner] = ListedLoan(loan.id, sent_at_s, times_s)
         self.loan_counts.append((sent_at_s, len(self._open_loans)))
-        for key, (listed_at_s, return_at_s) in previous_loans.items():
+        for key, previous in previous_loans.items():
             if key not in self._open_loans:
-                self._ended_loans.append((*key, listed_at_s, return_at_s))
+                self._ended_loans.append((*key, previous))
 
     def stop_submitting(self) -> None:
         super().stop_submitting()
@@ -239,17 +255,28 @@ class ScaleWorkload(Workload):
         with self._job_lock:
             self._has_jobs = False
         job_ids = [job.id for job in reversed(self.client.list_jobs()) if job.state == "queued"]
+
+        def cancel_job(job_id: str) -> None:
+            with contextlib.suppress(NotFoundError):  # It has run meanwhile, and has left the history.
+                self.client.cancel_job(job_id)
+
         with ThreadPoolExecutor(CALLER_COUNT) as executor:
-            list(executor.map(self.client.cancel_job, job_ids))
+            list(executor.map(cancel_job, job_ids))
 
     def add_loans_to_history(self) -> None:
         """A model agent records the end of each process of a loan, so one without a record is alive."""
-        for node, owner, listed_at_s, return_at_s in self._ended_loans:
+        notices_s = {
+            format_owner("pilot", pilot.name): pilot.spec.get_end_notice_s()
+            for pilot in self.client.list_pilots()
+        }
+        for node, owner, (_, listed_at_s, times_s) in self._ended_loans:
             executions = self.evidence.executions_by_node[node]
             index = bisect_right(executions, listed_at_s, key=lambda execution: execution.started_at_s)
             if index and (last := executions[index - 1]).owner == owner:
                 is_alive = any(each.epoch == last.epoch and _is_open(each) for each in executions)
-                loan = LoanedNode(node, owner, last.epoch, return_at_s, is_alive)
+                loan = LoanedNode(
+                    node, owner, last.epoch, times_s[-1], is_alive, notices_s[owner], times_s[:-1]
+                )
                 self.history.loaned_nodes[node, last.epoch] = loan
 
 

@@ -37,13 +37,13 @@ from nodelease.verify.metrics import compute_percentile, measure_start_latency
 from nodelease.verify.temporary_cluster import start_temporary_cluster
 from nodelease.verify.waiting import wait_until
 
-PHASES = ("storm", "tenth", "shift", "failover", "whole")
+PHASES = ("storm", "tenth", "shift", "failover", "whole", "restart")
 HEAD_CORE_COUNT = 8
 MAX_HEAD_BUSY_FRACTION, MAX_HEAD_MEMORY_GB = 0.5, 8.0
 MAX_GENERATOR_LAG_FRACTION = 0.25  # Of a target. With a larger p99, a miss may be the load generator's.
 STORM_INTERVAL_S, TENTH_INTERVAL_S, TENTH_COUNT = 0.5, 10.0, 3
 FAILOVER_RATE, FAILOVER_DURATION_S, FAILOVER_DELAY_S = 20.0, 8.0, 2.0
-SETTLING_DURATION_S = 3.0
+SETTLING_DURATION_S, RESTART_DELAY_S = 3.0, 0.5
 REQUERIED_CALL_COUNT = 20  # The latest of each phase.
 
 
@@ -152,6 +152,35 @@ class Benchmark:
         wait_until(has_only_pilots, PHASE_TIMEOUT_S, "the end of all loans")
         requests = [Request(0.0, self._options.nodes - 1, "model", 1.0)]
         self._check_latency(self._run_phase("every node", requests), 1.0, 30.0)
+
+    def run_restart(self) -> None:
+        """All replicas and store members are killed. The request is sent while they start again."""
+        processes = [p for p in self._cluster.list_processes() if p.role in ("store", "scheduler")]
+        names = [process.name for process in processes]
+
+        def has_all_agents() -> bool:
+            time.sleep(POLL_INTERVAL_S)
+            return not self._client.get_status().node_counts.get("quarantined")
+
+        def restart_processes() -> None:
+            for process in processes:
+                os.kill(process.pid, signal.SIGKILL)
+            list_processes = functools.partial(self._cluster.list_processes, marks_leaders=False)
+            wait_until(
+                lambda: {p.name for p in list_processes()}.isdisjoint(names), PHASE_TIMEOUT_S, "the exits"
+            )
+            self._cluster.start_processes(names)
+
+        requests = [Request(FAILOVER_DELAY_S + RESTART_DELAY_S, self._large_node_count, "model", 1.0)]
+        phase = self._run_phase("restart", requests, restart_processes)
+        self._check_latency(phase, 1.0, 60.0, expected_lost_term_count=1)
+        wait_until(has_all_agents, PHASE_TIMEOUT_S, "all agents")
+
+    def end_all_tasks(self) -> None:
+        term = self._client.get_status().term
+        self._workload.collect_results([], PHASE_TIMEOUT_S)
+        is_kept = self._client.get_status().term == term
+        self._add_verdict(is_kept, f"all tasks end at once: the term {'is kept' if is_kept else 'has ended'}")
 
     def run_rest(self) -> None:
         self._run_phase("at rest", [])
@@ -301,7 +330,7 @@ def main() -> bool:
         for name in ("rest", *(name for name in PHASES if name in options.phases)):
             getattr(benchmark, f"run_{name}")()
         print(f"the phases have ended after {read_clock_s() - started_at_s:.0f} s", flush=True)
-        workload.collect_results([], PHASE_TIMEOUT_S)
+        benchmark.end_all_tasks()
         workload.evidence.read_new_records()
         workload.add_loans_to_history()
         verdict = check_gate(workload.evidence, workload.history)

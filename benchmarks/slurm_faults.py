@@ -134,8 +134,11 @@ def join_slurm(stack: contextlib.ExitStack, shared_directory: Path, directory: P
     (directory / "munge.key").touch(0o600)
     (directory / "munge.key").write_bytes((shared_directory / "munge.key").read_bytes())
     options = [f"--{name}-file={directory}/munge.{name}" for name in ("key", "pid", "log", "seed")]
-    start_process(stack, directory, "munged", "munged", "-F", f"--socket={directory}/munge.sock", *options)
-    wait_until((directory / "munge.sock").exists, TIMEOUT_S, "munged")
+    socket_path = directory / "munge.sock"
+    munged = start_process(stack, directory, "munged", "munged", "-F", f"--socket={socket_path}", *options)
+    wait_until(lambda: socket_path.exists() or munged.poll() is not None, TIMEOUT_S, "munged")
+    if munged.returncode is not None:
+        raise NodeleaseError(f"munged has exited:\n{(directory / 'munged.out').read_text()}")
     os.environ["SLURM_CONF"] = str(shared_directory / "slurm.conf")
 
 
@@ -345,7 +348,9 @@ def run_local(options: argparse.Namespace) -> bool:
 def main() -> bool:
     parser = create_parser(__doc__)
     parser.add_argument("--shared-directory", type=Path, required=True, help="new, on a shared file system")
-    parser.add_argument("--local-directory", type=Path, required=True, help="new; the same path everywhere")
+    parser.add_argument(
+        "--local-directory", type=Path, required=True, help="new; the same everywhere; world-searchable"
+    )
     parser.add_argument(
         "--fault-count", type=parse_count, default=10, help=f"one every {FAULT_INTERVAL_S:g} s"
     )

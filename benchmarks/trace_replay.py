@@ -22,6 +22,7 @@ POLICIES = ("reclaim", "loans")
 COLUMNS = (
     *("refused, %", "in reservation", "wait without loans, h", "with loans, h", "change, %"),
     *("utilization without loans, %", "with loans, %", "killed, node-hours"),
+    *("preemptions", "preempted, node-hours"),
 )
 
 
@@ -44,6 +45,8 @@ def compute_row(reclaim: PolicyResult, loans: PolicyResult) -> tuple[float, ...]
         100 * reclaim.utilization,
         100 * loans.utilization,
         loans.killed_task_node_hours,
+        loans.preemption_count,
+        loans.preempted_node_hours,
     )
 
 
@@ -67,6 +70,8 @@ def main() -> bool:
     parser.add_argument(
         "--used-percent", type=parse_count, help="set each job's run time to this share of its walltime"
     )
+    parser.add_argument("--headroom", type=int, help="nodes (default: 10%% of the cluster)")
+    parser.add_argument("--preemptible-percent", type=int, default=0, help="this share of the jobs yields")
     options = parser.parse_args()
     trace = read_trace(options.trace)
     if options.used_percent:
@@ -82,6 +87,8 @@ def main() -> bool:
                 urgent_node_count=300,
                 headroom_limits_jobs=options.headroom_limits_jobs,
                 reserved_node_count=options.reservation,
+                headroom_node_count=options.headroom,
+                preemptible_percent=options.preemptible_percent,
                 seed=seed,
             ),
         )

@@ -1,7 +1,8 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their numbers, and the wrong guesses. Figures and test names
-are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
+are those of their time. [bugs/](bugs) has the cause and the fix of single bugs, one file for each symptom. A *review* or an
+*independent test* is a check by a model, apart from the work on the change.
 
 ## Ownership, the store and time
 
@@ -28,6 +29,7 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
 - [Telling a lost node from a slow one](lost-nodes.md)
 - [Telling a node's faults from a task's](faulty-nodes.md)
 - [Short deadlines under overlapping faults](short-deadlines.md)
+- [The time that a gray fault costs a request](gray-fault-latency.md)
 - [The reconnect storm](reconnect-storm.md)
 - [Supervision of runs, and answers that are true](supervision.md)
 - [Who decides how a rank has ended](rank-results.md)
@@ -38,7 +40,12 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
 
 - [The planner: demands, counts on a timeline, and a reconciler](planner.md)
 - [Plans that undo each other](plan-stability.md)
+- [Kills and losses that served nobody](needless-kills.md)
+- [Accounts, charges and fair share](accounts.md)
+- [Preferred labels: exchanging a finished selection](preferred-labels.md)
+- [Maintenance windows as bookings](maintenance-windows.md)
 - [Reservations beside scarce nodes: one booking, credits, and a search for moves](reservation-bookings.md)
+- [Seven oracle seeds with urgent pilots, preemptible jobs and windows](urgent-work-seeds.md)
 - [Victims from arrays, and a handoff's nodes in batches](victim-columns.md)
 - [Loans: the return time, its margin, and the race](loans.md)
 - [Waste: which nodes go, and when](waste.md)
@@ -61,6 +68,8 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
 - [The idle agent's memory](agent-memory.md)
 - [Victims that hold memory](heavy-victims.md)
 - [MPI worlds and steps](worlds-and-steps.md)
+- [Batch scripts without Slurm, dependencies and arrays](batch-scripts.md)
+- [Containers, and what a rank reports](containers.md)
 
 ## Tasks and workflow systems
 
@@ -83,6 +92,9 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
 - [Asking a node before it is reclaimed](probe-before-kill.md)
 - [The light storm after the robust node](light-storm.md)
 - [The storms with one agent on each machine](storms-on-separate-machines.md)
+- [A task takes the slots of its own pilot's tasks](task-preemption.md)
+- [Urgent pilots](urgent-pilots.md)
+- [Preemptible jobs](preemptible-jobs.md)
 - [Task throughput](task-throughput.md)
 - [Starting commands without a thread handoff](task-spawn-threads.md)
 - [The leader's work for each request at 100,000 nodes](request-rate.md)
@@ -91,10 +103,13 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
 - [Bursts and overload](bursts-and-overload.md)
 - [Sets of nodes between the leader and its agents](agent-table.md)
 - [Sets of nodes in the store](node-sets.md)
+- [Steps that change every node, and the shift at its full load](large-steps.md)
 - [The scheduler at 10,000 nodes](scale.md)
+- [The site with 4,000 real agents](site-of-4000-agents.md)
 - [A loaded cluster of 100,000 nodes on separate machines](loaded-cluster.md)
 - [The new features through each interface](feature-interfaces.md)
 - [What the fixes since 0.4.0 cost](cost-of-fixes.md)
+- [The measurements of release 0.6.0](release-measurements.md)
 - [Earlier measurements](earlier-measurements.md)
 
 ## Slurm
@@ -115,7 +130,11 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
 - [The local cluster](local-cluster.md)
 - [Access, limits and fuzzing](access-and-limits.md)
 - [One error, in the terms of each interface](error-messages.md)
+- [The audit: one rule where calls enter](audit.md)
+- [Reload, and the revocation of a certificate](reload.md)
+- [Logins through MUNGE, and OIDC](site-identity.md)
 - [A dashboard that answers questions](dashboard.md)
+- [The end of a long output in the dashboard](dashboard-output.md)
 - [The shape of the manual](manual.md)
 - [The manual, run as written](new-user-check.md)
 - [Package layout](package-layout.md)
@@ -133,5 +152,7 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs.
 - [Checking the planner's decisions, and the two planners on the same traffic](planner-checker.md)
 - [Searching epochs, leases and cluster time exhaustively](exhaustive-search.md)
 - [Faults on separate machines](separate-machines.md)
+- [Power losses under the promise check](power-losses.md)
 - [Finding rare faults: seeds against reading](reading-for-races.md)
+- [New features during a rolling upgrade](upgrade-checks.md)
 - [What the code assumes about its dependencies](assumptions.md)

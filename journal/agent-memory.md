@@ -105,3 +105,19 @@ Importing `shutil` and `difflib` on first use gained nothing measurable, and bro
 After 10,000 tasks and 20 handoffs the upper bound is still 0.6 MB above the target. It counts all 1.6 MB of libc, which any other process of a node shares.
 The growth is the 2.5 MB that the agent writes after its keepers' forks, whose old contents the keepers then own. Forking new keepers when the node is idle would
 lower the figure, and cost more than it saves.
+
+## With the persistent supervisor and the lookup process
+
+The supervisor lowered the figures to 42.2 MB free and 43.3 MB under a pilot. But after the workload the agent had 53.3 MB. The process for program
+lookups, forked at the first request, owned 5.3 MB: a third copy of each page that the agent had written since the keeper's fork. Each row adds
+to the one above, in one run.
+
+| Change | After the workload, MB |
+| --- | --- |
+| No `typing_extensions`, `msgspec.inspect`, `difflib`, `bz2` or `lzma`; see [deferred imports](client.md#what-is-left-of-it) | 52.3 |
+| The lookup process is forked directly after the keeper, so both share the old pages. A free node pays 2.3 MB for it | 50.6 |
+| No `ipaddress`, `locale`, `base64` or `ntpath` | 50.0 |
+| One `malloc` arena, where the supervisor's threads had one each | **49.1** |
+
+Ending an idle lookup process, as the copier ends, was rejected: requests are rare on one node, so nearly each would wait for a fork. `traceback` and
+`linecache` stay loaded, because a child that has dropped its privileges may be unable to read them.

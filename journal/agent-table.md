@@ -44,7 +44,7 @@ restarts the ranks' timeouts, as a new leader's greetings do.
 
 ## An independent check
 
-A reader who wrote none of it checked the invariants against the code of `61831b9d`, including [the stored sets](node-sets.md).
+A separate review checked the invariants against the code of `61831b9d`, including [the stored sets](node-sets.md).
 
 | Fault | Why the invariants hold |
 | --- | --- |
@@ -101,3 +101,8 @@ Transitions, reports and their answers are handled by set, and nodes in the same
 - **A run's node list is still sent to each node,** so its bytes grow with the square of the run's size: 180 MB for 10,000 scattered nodes. The
   leader's share is now one copy for each gateway. A linear cost needs the agents to pass the list on among themselves, which those of 0.5.0 cannot.
 - A report with a time on the agent's clock, such as a holder's end, forms no set.
+
+## Two tests that the redesign lost
+
+A table that relabelled a report's term passed, because the test's two reports then became equal. And an unsent heartbeat could answer a later probe of
+an agent that sends no nonce, which the former relay had prevented. Both have tests again, and the second a fix.

@@ -68,3 +68,16 @@ the queue had space for one. The slow refusals are those of the first second, be
 Two others were not limits. With an advance notice, the client's margin was a twentieth of the deadline, and the nodes' only a twentieth of
 the time after the notice, so a command could start after `unavailable`. Both now use the latter. And a client behind a load balancer had no
 other replica to ask about a frozen leader. It now asks its one endpoint again.
+
+## A burst that meets an outage
+
+The promise check sent 150 requests from one `AsyncClient` into a failover, on starved cores. Twice, 149 were `unavailable`, up to 2.3 s late. A reading of the clock
+that took over 0.25 s was shared with nobody, so every request then made its own read and TLS handshake, and those timed each other out. Now a reading serves every call that
+began before it expired, and the waiters add one read in each 0.25 s. One run of each version, with 20 nodes on 2 cores and a deadline of 10 s:
+
+| All schedulers stop for 3 s | Before | After |
+| --- | --- | --- |
+| Before the clock is read | 843 connections, 1 of 150 granted | 32 connections, all granted |
+| After it is read | 312 connections, 64 granted | 310 connections, 90 granted |
+
+In the second row the rest were refused in time. The retries of a batch have separate backoffs, which presumably cause those connections; that was not changed.

@@ -38,6 +38,9 @@ after 30 s; a plain program would hang.
 - We expected the interpreter's exit to flush the input of a child. It does not if a daemon thread runs a function of the module
   that holds the pipe: a plain program delivered nothing. So beside a daemon thread that pipe counts as an open file. Counting
   every anonymous pipe would fail each user of `multiprocessing`, whose resource tracker keeps one.
+- We expected that exit to be safe beside a daemon thread. The interpreter aborts if it halts one that holds the lock of `sys.stdout`
+  or `sys.stderr`, so a call whose thread printed failed at random with exit code -6. After the report, the worker now replaces both with
+  unbuffered streams, and never frees the former ones. `os._exit` would have dropped the buffers of pipes without an error.
 - Descriptors 0 to 2 were exempt by number, and so was a file that `open` put there after `os.close`. Checking all three would
   fail each call that redirects its output with `dup2`, which the worker flushes. FD_CLOEXEC tells the two apart.
 - We expected every open file to have a descriptor. `dbm.dumb`, the fallback of `shelve`, has none, and a call that left one open succeeded

@@ -44,8 +44,26 @@ The target is now 0.12 s until the command runs. These are the minimums of 15 al
 | The first four with Typer | 102 |
 | The SDK; the whole command | 126; 132 |
 
-Another parser gains about 20 ms, which alone does not reach the target. The SDK needs 58 ms more than its four libraries, so it comes first.
-Neither change is built.
+Another parser gains about 20 ms, which alone does not reach the target.
+
+**Kept: deferred imports.** Most of the SDK's 58 ms were standard modules that Typer, msgspec and `http.client` load for other purposes, such as
+`subprocess`, `lzma` and `typing_extensions`. `deferred_imports.py` gives them a proxy that loads the module at its first use. `LazyLoader` does not
+serve: in Python 3.11 a second `import` statement loads the module. Nothing helps against `from module import name` or a use at import time, so `ast`,
+`platform`, `difflib` and most of `email` stay.
+
+| | Before | After | Target |
+| --- | --- | --- | --- |
+| Imports, as the sum of each module's minimum in 7 runs | 90 ms | 71 ms | |
+| Until the command runs, `urgent_interfaces.py` for one busy node on an idle VM; medians of 11 | 193, 150, 153 ms | 146, 137, 156 ms | 120 ms: **missed** |
+| The same through a connected SDK | 26, 23, 24 ms | 27, 24, 25 ms | |
+
+The second row compares `bc6dc483` with `7dc8d3e4`, which also has new options and SDK methods. Their imports took back about 4 ms, and the
+remaining gain is within these runs' noise.
+
+Of the 146 ms, 25 are the handoff, and about 16 the TLS handshakes with a follower and the leader and the reading of the clock. An interpreter with
+`http.client`, `ssl`, `tomllib` and msgspec took 68 ms above. That makes 109 ms before any parser or module of ours, so the target needs a client
+without Typer and `http.client`, as the prototype with 94 to 102 ms was. That second client is not built. Two smaller options are not built
+either: loading each group of SDK methods on first use (7 ms), and `httptools` in place of `http.client` (8 ms). Both are estimates from import times.
 
 ## Frozen servers
 

@@ -66,3 +66,41 @@ A synthetic log of 400 requests for 300 random nodes of 10,000, with 25 victims 
 a segment 100 kB, so about 5 kB for each request. Random nodes compress worst. The usage query replays every node
 of the retained events, and took 2 s on a busy machine; the history of one node took 0.2 s. If that matters, cache
 the replayed state between queries.
+
+## A stall between two clock readings
+
+A promise check on a loaded host found three nodes whose history named the next owner 50 ms too early. The processes' own records showed no overlap. For ten seconds
+of events, every time was 60 ms early, which fits a leader that lost its core between reading the wall clock and reading cluster time, when it sealed that segment.
+The same offset converts the starts of reservations and maintenance windows. It is now the largest of three samples, since a stall can only make one smaller.
+
+## A failover moved earlier events
+
+The stall was the wrong explanation: the check failed again, with ten seconds of events 20 to 60 ms early, just before two restarts of all schedulers
+with a stepped wall clock. The ledger's events are in cluster time, and a query or a seal converted all of them with the *present* leader's offset. A leader that
+cannot use its wall clock for the downtime takes a bound from its witnesses, so its cluster time is off by their delay, and every unsealed event moved by as much. Reading
+one event's time after each of 12 failovers of a real cluster showed it: -32, -13, -13 and -13 ms after the four with a step, and 0 after the others. The ten seconds were the 100 events that the test keeps unsealed. A site keeps
+10,000, and schedulers whose wall clocks differ by 0.3 s would move them by about that much.
+
+A long step was the other suspect. It is not the cause: a step reads its time after the messages that it acts on, so a grant's time follows its proof. That
+order, and the measured shift of the observed size, are why we conclude that no two owners overlapped. The failed run's record was not kept, and its new owner had written nothing.
+
+| Option | Verdict |
+| --- | --- |
+| Each event stores its Unix time | A step of the wall clock within a term, even a leap second, would change usage |
+| The checkpoint stores each term's offset | It is loaded after the first commits, and a short term would never write it |
+| **The counters store the leader's offset. Its successor adds a change below 1 s to a running shift, which each event stores** | Chosen. Earlier events keep their times, and the checkpoint needs no restatement. Only this was built |
+
+If the wall clock really steps by 1 s or more in the same failover, nothing can tell the error of cluster time from the step, and both move the earlier events.
+
+## A wrong wall clock at boot
+
+On separate machines, all heads and agents lost power, and the first leader booted 50,000 s behind. Under its new `clock_id` that change of the offset counted as a lost
+outage, which moved no archived time. The later correction counted as a step, which moved all of them for good: `node history --at` covered none of 1,841 earlier ownerships.
+
+| Option | Verdict |
+| --- | --- |
+| Count both as steps | The history ends up late by the outage. With a clock that is ahead, cluster time takes the error, and only the correction is a step |
+| Seal every event at the outage, and stop the corrections there | The next checkpoint misstates each ownership that spans the outage, and denies the seconds before it |
+| **Replay on one continuous axis, and convert only the arguments and the answers. Each former `clock_id` keeps its last offset** | Chosen, and the only one built. Usage and the archive's format are untouched |
+
+An era's end lies in a gap of 0.5 s, which `usage` counts as a part of the outage. If the clock was wrong just *before* the outage, that error stays: nothing tells which of the two was right.

@@ -66,8 +66,8 @@ Task starts fell by 87% beside a stream of requests, although the tasks wrote no
 for the sync of its log, and the run kept its nodes meanwhile. A shorter wait would mark the logs of a merely slow file system
 as incomplete. So the two are separated: after 0.25 s the agent reports the exit, the leader frees the node, and only clients wait
 for the log, as they already did for stopped ranks. That replaces the special cases that applied such an exit before a cancellation,
-a disconnection or a loss. The cost is that a failover during the wait leaves the log marked as incomplete, and that a job which runs
-after this one can start before the log is saved.
+a disconnection or a loss. The cost is that a job which runs after this one can start before the log is saved. At first the wait was
+only in the leader's memory, so a failover marked complete logs as incomplete. It is now stored with the rank's end, and the agent repeats the result.
 
 Ten nodes of two slots ran tasks of 0.3 s, beside one request a second for three nodes with a deadline of 1 s (one run of 14 s each):
 

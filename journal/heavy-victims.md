@@ -156,6 +156,15 @@ A request with a grace of 0 took both nodes of a local cluster. Cells are the me
 
 The slow file system did not delay the baseline on this workload. A hung one was not tried there, and the baseline has no bridge to Slurm.
 
+## With the persistent supervisor
+
+`heavy_storm.py --nodes 2 --slots 2 --node-memory-mb 4096 --large-fraction 0.5 --task-age 6` ran for 22 minutes at `fa59eb0f`. Both nodes, the three
+replicas and the store shared four cores of a machine whose load average reached 100, with 1% of steal. So it shows overload, and does not replace
+the run on separate machines. The gate passed, and 143 of 143 requests were granted.
+
+The p50 was 0.091 s, against a floor of 0.017 s that was measured before the load. Requests above 0.2 s came in bursts, up to 0.47 s. One took 2.67 s,
+nearly all of it between the plan and the commit, and its cause was not traced. 143 requests give no p99.
+
 ## Three traces
 
 - **A latency of 27 s in the shift** was the scheduler waiting on purpose. The benchmark compressed tasks to 30 s but kept the default grace of 30 s.

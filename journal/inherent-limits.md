@@ -62,3 +62,31 @@ Each was checked for a loss of data or a false answer.
 - **The output of attempts that 0.4.0 recorded as lost** is kept too long, and nothing is lost.
 - Dropped as single failures of a test: an answer of `AsyncClient` that was 0.1 s late, and a failure of the Snakemake test. The slow rejoin before
   Linux 6.15 is in the store's page.
+
+## The issues without a test before 0.6.0
+
+| Issue | Finding | Result |
+| --- | --- | --- |
+| A late loan | [The keeper now watches the memory](bugs/heavy-tasks-outlast-loan.md). A killed process still needs a core to exit | Fixed, and a limit |
+| A world ends late if the failed rank's node dies before its report | Nobody else has seen the exit, so the others cannot tell it from a silent node. The simulator's `world_end` still demands 2 s there, which one fresh seed has failed | A limit |
+| Each node gets the whole node list | `NODELEASE_NODELIST` and the host file name every node, and the list is [already compressed](large-steps.md) | A cost, in the manual |
+| The memory of etcd and of followers | [No unbounded structure was found](bugs/soak-stops-and-memory-grows.md), apart from 10 bytes for each run | Not reproduced |
+| Dask's `P2PConsistencyError` | It needs no nodelease. With distributed 2027.1.0 alone, two of four workers left during each `rechunk`. After `close_gracefully`, 35 of 181 runs raised it. After `close`, 3 of 131 did, and one had no result after 30 s. With `method="tasks"`, all 248 were right. That method is not made the default, because its graph grows faster | Dask's bug, in the manual |
+| A late `AsyncClient` | [A starved process](gray-fault-latency.md#a-late-asyncclient) cannot answer | A limit |
+| An agent stops before its rank's start | A replacement needs a time before the deadline after which the first rank cannot start, and grants whose nodes can change | An expected failure |
+| Gray faults of the leader and of the store | In the simulator a request starts within 0.6 s if the leader is cut from the nodes, 1 s if each call of the store takes 0.3 s, and 5.1 to 5.6 s under both | An expected failure |
+| Several pilots overshoot the quota | Dividing the free space by the pilots would refuse one large submission to an empty store. A fix needs a reservation in the store | An expected failure |
+
+## The open bugs of 0.5.0, once more
+
+Each was matched by its subject with a test, a journal entry or a sentence of the manual. The fixes were not reverted for this. The manual was searched for
+sentences about losses, repeats and hangs, and each that was found states a limit from above, a contract or a peer's own behavior.
+
+| Bugs | Where they ended |
+| --- | --- |
+| Guesses about notices, leftovers, temporary files, results, open files, appends and mounts | Contracts: [notice](notice.md), [leftovers](leftover-processes.md), [private directories](private-directories.md), [results](write-once-results.md), [a call's files](call-files.md), [appends](dask-appends.md), [the site's id](site-id-and-generations.md) |
+| False successes, failures and statements | Fixed with tests. The 869 repeats were [the gate's error](probe-and-gate.md#869-repeated-tasks-under-starved-model-agents) |
+| Gray faults, bursts and the planner's seeds | Fixed with tests. Requests that miss under overlapping faults, even with every rank started, and the long step of a huge grant are known issues |
+| Slurm | Fixed with tests. A hung sync before a script and the end of a holder are limits |
+| Resources and waiting | Fixed with tests. The shared session, the output of 0.4.0's lost attempts and the quota of several pilots are known issues |
+| Temporary files in a tmpfs take memory | The manual lacked it, and now says so |

@@ -134,6 +134,4 @@ Each change alone, as ms for a cycle with commands, on 18 of 24 nodes and four c
 as many in the supervisor, with cold caches after each wake-up, and no function has more than a tenth. The prototype's 4 ms had no fence, spool,
 account, cgroup or leftover processes.
 
-**Open:** the kill and the proof take as long as before, and are two thirds of the latency. That step never forked, and now waits for the exit of
-`cat` instead of the strict mode. It has not been profiled on 1,000 nodes, so no limit of the machine is shown. Its two reads of `/proc` for
-each task and the early lookup of the next account are the first candidates.
+The kill and the proof take as long as before. [Their profile](where-the-time-goes.md#on-one-machine-with-the-persistent-supervisor) has the reasons.

@@ -122,7 +122,7 @@ The oracle was wrong in two more ways. It expected a pilot to give up its one sp
 although a pilot may decline the first when it returns (1005243). And it blamed a loan for the headroom that a pilot's minimum was allowed to take in
 the same instant (20006663).
 
-A second reader confirmed the oracle's three errors, but each exemption was wider than its cause. Now only a node that has had a fault can have a lost
+A separate review confirmed the oracle's three errors, but each exemption was wider than its cause. Now only a node that has had a fault can have a lost
 command, an allowance is shared only if the later request needs a pilot with a minimum, and a minimum excuses only as many nodes as it took. The margin of 0.75 s
 stands: the oracle has always allowed 1.5 s after the last clean node, and the product's margins added up to 1.75 s. They now add up to 1.44 s.
 
@@ -211,3 +211,15 @@ have since been [removed](bugs/planner-oracle-was-loosened.md):
 | An emptied node that idles for one task's duration | The recipient waits for another victim's task to finish |
 
 A planted bug for each check guards against the opposite error. The bugs wrap public methods, so they will fit the next planner too.
+
+## Exemptions for windows and preemptible jobs
+
+| It could pass | Now | Planted bug |
+| --- | --- | --- |
+| A reservation is refused for a window outside its period | Only a window that overlaps the reservations excuses a node | A reservation gets only nodes without any window |
+| A preemptible job loses its nodes without a preemption | That is a `firm_revocation` | A drain ends such jobs |
+| In the fault simulator, any `Grant` with `replaces_end` moved the end that is checked | Only one whose committed end is the start of its node's window does | Each renewal shortens the pilot's grants |
+| Any node idles while a preempted job is ending | Only the nodes that suit the job are excused | |
+
+The fresh seeds of a release came from the range without windows, fair share and urgent pilots, and now come from all ranges.
+With fair share, `queue_head` demanded an order by age between two preempted jobs, which nothing promises (seed 3000000183).

@@ -64,7 +64,7 @@ change were not measured separately.
 
 ## An independent check
 
-A reader who wrote none of it looked for kills without a beneficiary, also with 900 random requests beside unable, hung and silent nodes.
+A separate review looked for kills without a beneficiary, also with 900 random requests beside unable, hung and silent nodes.
 
 - A request moved the SIGKILL of an already fenced node forward in its first step, even if its command was then rejected with "no task was
   killed". That also undid the argument for [dropping the quorum read](quorum-check.md). The change now waits for the answers, like a fence.

@@ -488,3 +488,53 @@ corruption of their records was tested.
 | `abc75fa2`, 2213526064 | Six complete logs of two runs were reported as incomplete. All schedulers were killed 0.2 s after those ended, while the leader waited for the logs. Two late answers |
 
 All six late answers were `unavailable`, and came from `AsyncClient`, by 0.01 to 0.77 s. The blocking client had none, so starvation may not be the whole cause.
+
+## The check of 0.6.0
+
+A comparison of the guarantees with the record showed what no load had: gray faults, bursts, gateways, the API process, urgent pilots, the release of one node, and
+preemptible jobs. `faults_without_rest` and `series_of_scans` have some of them, but the first uses the gate, and the second one fault at a time. Adding them to the mixed load would have
+broken its argument that every request is feasible, so they are a second load with the same checks and six more. Two runs with four planted bugs in the scheduler made each of the six fail.
+Maintenance windows, budgets, reloads, Slurm and faults of mounts remain outside both loads.
+
+| Finding | Fix |
+| --- | --- |
+| **Wrong answer:** a failover moved earlier events, so the history named the next owner too early | [Event time](event-log.md#a-failover-moved-earlier-events) |
+| **Wrong answer**, on separate machines: the correction of a clock that was wrong at boot moved all earlier history | [Eras](event-log.md#a-wrong-wall-clock-at-boot) |
+| **Wrong answer:** after an urgent resize, the history showed the former request's ownership as open, and the next without an epoch | It ends there, and the epoch stays |
+| **Late answers:** a burst that met a failover got none from the recovered cluster | [A slow clock reading is shared](bursts-and-overload.md#a-burst-that-meets-an-outage) |
+| The history lists firm nodes under their request, and a run succeeds without a released rank | Both are by design. The checks now know them |
+| Two feasible requests were refused after every scheduler and agent had lost power | That is the stated limit. The check accepts exactly that, and detects it if one of them survives |
+
+These are all runs on one machine. They had 4 cores, shared with other tests, where the tests ask for 8 and 12. The load average was 50 to 240.
+
+| Load | Seed | Result |
+| --- | --- | --- |
+| Scans | 2073444733 | An error of the new harness |
+| Scans | 3704453791 | **Failed:** the third and fifth findings |
+| Scans | 1762256504, 3641364800 | Passed |
+| Scans | 1548147745 | **Failed:** the fourth finding. A transfer of the store's lead by the harness also got no answer, and is now repeated |
+| Scans, after all fixes | 968371753, 3480510470 | Passed, each with about 2,500 tasks, 570 requests and 55 faults |
+| Mixed | 3015342801 | **Failed:** one `unavailable` of 233 answers, from `AsyncClient`, was 0.21 s late. No other violation |
+| Mixed, after all fixes | 980800444 | **Failed:** one `unavailable` of 232 answers, from `Client`, was 0.009 s late. No other violation |
+
+A client without a core answers late, which is a stated limit and the likely cause of both. It was not proven, and the check is unchanged.
+
+### Review of the last changes before 0.6.0
+
+| Change | As strict? |
+| --- | --- |
+| The oracle lets a returned node idle behind a loan | No: it is a new cost in `scheduling.md`, and one loan excused any number of nodes. Now each loan excuses one, up to the pilot's shortfall |
+| The read of a rank's log is repeated after a timeout of `output_directory` | No: on one machine no fault hangs that directory. Now only the runs with power losses repeat it |
+| The gate's chain of outages; a refusal after a power loss of all machines; a released node need not succeed | Yes: `guarantees.md` and `runs.md` had each. The second does not check that the power losses overlap, only that all fall within the call, and the stated reason |
+| The simulator's `granted_start` skips a released node; the oracle counts the nodes that a pending resize keeps | Both are new exemptions, each limited to its cause. `guarantees.md` lacked the first, and now has it |
+| Four more kinds of fault count as partitions; open ownerships in a node's history | Stricter: those faults no longer excuse a killed command |
+| The expected failure of a heavy loan became two tests, and a margin rose from 8 to 10 s | Yes: the same 24 GiB and 4.4 s are checked against the keeper, with a bound on early kills. The margin is the new factor of 5 |
+| The audit's tests; the charge of 4,100 node-seconds; seeds 61 and 69; equal packet loss | Stricter. The entry has no write of its own that could fail, so a SIGKILL replaces the store's outage. A new route of a pilot is no longer audited by default, but fails the list of routes |
+| Time limits of 2 s, a crashed rank's longer timeout, stops that wait for all threads, polls of the leader, fixed seeds in CI | Yes: the assertions are the same, and `release` keeps fresh seeds. No real process tests the 0.1 s for an exit code any more |
+
+No line that left `known-issues.md` went back. A killed process without a core, a rank's failure that dies with its node and an extension that a partition
+delays cannot be removed. The node list is a cost, and the p2p error is Dask's. The storm's 3 nodes, the repeats at 100,000 nodes and the memory at 20,000 were closed
+without a run of that size.
+
+On a real agent, loans with tasks of 0.2 and 11 GiB ended as `reclaimed`, 2.1 and 2.7 s before their return times, so the keeper did not precede the agent. A task of 3 GiB
+under the next grant outlived the former loan's return time. The keeper's early kill does not first resume a stopped supervisor, as its timer does.

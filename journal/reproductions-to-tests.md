@@ -31,7 +31,7 @@ the redesigns of their mechanisms, and the entries of those redesigns cover them
 | Was not run | 7 |
 | Needed none: an open bug, which is now a strict expected failure | 3 |
 
-A second reader, who had written none of the replacements, then did the following checks.
+A separate review then did the following checks.
 
 ## Fixes drawn at random
 
@@ -79,6 +79,33 @@ whole suite. Every test below passes without the revert. Because one of the firs
 - **Not a blind draw for 15.** Its test passed with the fix reverted until the conversion corrected it.
 
 A rate of 19 in 20 has a 95% interval of 75% to 99.9%, so a few dozen of the other fixes may have a gap like that of 6.
+
+### A second draw, from commits
+
+The draw is `random.Random(35).sample(commits, 60)`, over the 852 sorted hashes of the commits up to c6c0cd6b that touch `src/`. The
+first ten whose message describes a loss or a wrong answer were chosen, before any of their changes or tests was read. Each part of a
+fix was undone by hand on c6c0cd6b, and the nearest test files ran with `--suite ci`. The tests below pass without the revert.
+
+**On the first attempt, CI detected 9 of the 10.**
+
+| Draw | Fix | Undone | Failing test |
+| --- | --- | --- | --- |
+| 1 | b0fc1acd | The renewal of a released node's lease | **Missed:** the 32 tests of `pilot/test_worker_pool.py` passed |
+| 3 | eea95cb1 | The count of an attempt on a lost node | `test_attempt_count_is_an_upper_bound_after_the_loss_of_a_pilot_and_a_node` |
+| 7 | 2dd510d9 | SIGCONT before the kernel timer | `test_paused_init_is_resumed_before_the_lease_ends` |
+| 9 | 8dee8284 | The lower `SLURM_NTASKS`; counts that are ranges | `test_script_on_fewer_nodes_gets_a_lower_task_count`; `test_requirements_of_a_held_job` |
+| 10 | 4f360b70 | The kill of a busy supervisor; the keeper's wait for a starved one; a stopping agent's proof | `test_tasks_of_a_busy_init_are_killed_and_those_of_a_starved_one_are_stopped`; `test_init_that_uses_cpu_time_is_not_killed_as_idle`; `test_request_is_not_committed_to_a_stopping_agent` |
+| 11 | b5ae0c39 | A cancellation in a notice; a long notice in full; the refusal of a longer one | `test_cancellation_kills_a_task_in_its_notice_period`; `test_grants_carry_the_notice_before_their_end`; `test_notice_beyond_the_walltime_is_rejected` |
+| 15 | f796269c | The witness in a hello; the refusal after an outage of unknown duration | `test_wrong_wall_clock_changes_no_duration`; `test_open_request_is_refused_after_an_outage_of_unverified_duration` |
+| 19 | f8e478f7 | The rule of 4577830b, which has replaced the wait of a restored request | `test_queued_job_of_a_backup_runs_again_only_if_it_is_resubmitted` |
+| 21 | be27df6b | The submitted index of an argument | `test_index_of_an_oversized_argument_excludes_the_wrapper_of_a_result_directory` |
+| 22 | 1a12445e | The tag of a step's rank | `test_step_waits_for_a_reader_in_another_process_group_and_keeps_its_daemons[setsid]` |
+
+- **The miss.** The fix has a test, but lease permits came later, and one kept the test's node alive without the fix. That node now
+  reaches no permit, and `test_worker_on_a_released_node_is_cancelled_without_the_scheduler` fails under the revert: `lost` instead of
+  `cancelled`. The fault simulator, which had found the bug in 3 of 10,000 seeds, was not run under the revert.
+- **Not undone,** because their code is gone: the rules for output filters in 10, the withdrawn warning in 11, and the retry of result
+  directories in 19.
 
 ## Scripts that passed under their mutation
 

@@ -47,10 +47,13 @@ lost the credit. A job that had started then no longer fitted, and killed again 
 
 The guess that the rule would shorten the source was wrong: the special cases went, and the search and the credits are as long.
 
+The search ran only for a start at once, so a request that had to wait for the scarce nodes of such a running request was refused
+(seeds 1000004894 and 1000004904). While a reservation exists, it now runs for each start time up to the best one without it.
+
 ## What is inherent
 
 A short request inside a long reservation kills tasks although GPU nodes are idle, if those are reserved for later and a second user has a
 short reservation. That was listed as a bug. If the request took the GPU nodes, the second user could take the plain ones, and the long
 reservation would have no nodes that last. The test now sends those two later requests.
 
-An urgent plan books at most 20 reservations that start after all its requests, to bound its time.
+An urgent plan booked at most 20 reservations that start after all its requests, to bound its time. That [left later ones unprotected](needless-kills.md#loans-reservations-and-preempted-jobs).

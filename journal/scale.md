@@ -44,7 +44,7 @@ Times for fixes 2 to 6 are CPU times of the sans-I/O scheduler alone, with 10,00
 
 ## Not changed, and failures
 
-- About 80% of the leader's samples in a cold start are in OpenSSL's handshake. This machine's OpenSSL configuration
+- About 80% of the leader's samples in a cold start are in OpenSSL's handshake. The test machine's OpenSSL configuration
   prefers P-384: 4.7-4.8 ms for the server, against 1.4 ms with X25519 or P-256. The product does not pin a group,
   because that would override a site's cryptographic policy.
 - Model agents first listened on port 0. A 10,000-node run soon after another found no free ephemeral port.

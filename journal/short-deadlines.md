@@ -85,3 +85,36 @@ That is **2,237 of 2,250, or 99.4%, so the target of 100% is missed**. No rank's
 | 5 | `unavailable`, with one or two ranks that never started | A node's fault began during the call, beside a fault of the leader |
 | 4 | `unavailable`, and nothing started | The store's leader had a small MTU, and the scheduler's leader was killed or cut off from a rack |
 | 1 | `refused`: the deadline passed before the commit | Two successive faults of leaders, and a slow disk of the store |
+
+### 3,000 requests with the faster decisions
+
+The same four clusters ran at `582c78cd`, on an otherwise idle machine with 1.6% steal. Each had about 230 faults, 3.8 at a time.
+
+| Seed | Large requests granted | Of those, a node failed during the call | Burst requests granted | p50, p99, max of the granted large ones, s | Gate |
+| --- | --- | --- | --- | --- | --- |
+| 2238333396 | 746 of 750 | 3 | 434 of 434 | 0.07, 2.5, 4.2 | Passed |
+| 4170579081 | 750 of 750 | 1 | 405 of 406 | 0.07, 2.8, 4.2 | **Failed** |
+| 2436434571 | 748 of 750 | 2 | 644 of 644 | 0.08, 2.3, 2.9 | Passed |
+| 2276626865 | 750 of 750 | 0 | 434 of 434 | 0.07, 2.4, 2.9 | Passed |
+
+That is **2,994 of 3,000, or 99.8%, so the target is still missed**. No rank's state was false. All seven misses were `unavailable`: in two every rank had started, in four one or
+two ranks never started after the commit, and in one no replica knew a leader.
+
+The failed gate had one `unexplained_loss`, which the logs explain. The attempt ended while its pilot's service host was cut off, and the next host was isolated at once. Before
+a pilot served again, the node's connections began to be reset, and 0.03 s after that fault ended its disk was swapped. So the result never had a path to the pilot. The gate excused a lost disk after
+one outage of the pilot, but not after a chain of outages. The promise holds only for a node that reaches its pilot, so the gate was wrong. It now follows the chain, with the same 2 s
+for each gap. Only faults that pass no message of the agent count: after a hung mount or packet loss, the outcome must have arrived.
+
+### 3,000 requests on the source of 0.6.0
+
+The same four clusters ran at `2a35d530`, on an otherwise idle machine with 1.2% steal. That is after the [rule for shared packet loss](gray-fault-latency.md) was narrowed.
+
+| Seed | Large requests granted | Of those, a node failed during the call | Burst requests granted | p50, p99, max of the granted large ones, s | Gate |
+| --- | --- | --- | --- | --- | --- |
+| 1342956053 | 748 of 750 | 1 | 490 of 504 | 0.07, 2.4, 4.4 | Passed |
+| 2180162164 | 750 of 750 | 2 | 531 of 532 | 0.07, 3.2, 4.0 | Passed |
+| 2638313654 | 747 of 750 | 3 | 559 of 560 | 0.08, 2.5, 4.2 | Passed |
+| 1004603068 | No result: the harness failed when a store member did not answer its query | | | | Not checked |
+
+That is **2,245 of 2,250, or 99.8%**, against 99.3% with the wider rule. The samples are small, and the earlier run shared its machine. All misses were `unavailable`, and no rank's state
+was false. One whole burst of 14 was missed, when a new leader with a small MTU followed one with a rejected port, beside a slow disk of the store.

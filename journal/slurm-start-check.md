@@ -57,3 +57,12 @@ SIGTERM needs `--signal`.
 A finished task runs again if its output is not durable when a script needs its node. Reporting the result anyway could lose the output, a
 substitute would kill running tasks to save a finished one, and a refusal would let one hung file system block urgent requests. Slurm kills the
 process that syncs before it starts the next job, so the repeat stays, and the guarantees say so.
+
+That is inherent. At the script's start no process of the holder exists, and the hung file system has confirmed nothing, so nobody can later tell whether the
+output is whole. Only three ends remain: a result without its output, a repeat, or no start. The repeat is the one that a pilot's task must tolerate anyway.
+Sending the output to the pilot instead has no bound in size, and does not cover a result directory.
+
+## A directory with the job's id
+
+A Prolog may create a directory that is named after the job, so that one is not checked. `scontrol` has already replaced `%j`, and searching its path
+for the id also skipped `run-7/` for job 7. `squeue` shows the pattern, and is now asked if the id occurs.

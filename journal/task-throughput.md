@@ -130,3 +130,35 @@ Each change on 2 nodes of 4 slots, in three rounds of two runs of 8,000 calls:
   a long call, and must keep it out of the victim costs. One promise it cannot keep: when a node is lost, the pilot cannot
   know whether a waiting launch had started, so it would count as a lost attempt. Today that holds only for a launch in
   flight.
+
+## Distinct commands
+
+With 32 nodes of 2 slots a distinct command cost the pilot 135 µs, and the rate was about HyperQueue's. Part of that was the layout: each
+task had its own frames. With 7 slots it was 95 to 99 µs, of which the state machines alone took 54. Their profile was flat, at 210 Python calls
+for a task. The table counts instructions for a task with Cachegrind, in a loop without sockets that includes the modelled outcomes.
+
+| Change | Instructions | Gain by itself |
+| --- | --- | --- |
+| None | 281,000 | |
+| An entry that differs from its predecessor only in `command` has only that checked; JSON that equals its own encoding has no repeated key | 245,000 | 36,000 |
+| Consecutive tasks of a lane are admitted without the heap | 225,000 | 19,000 |
+| `Placed` and `Ended` bypass the `match`; structs replace named tuples; a repeated directory is not hashed | 207,000 | 19,000 |
+| A node's tasks are taken in one step while no placement rule applies | 172,000 | 34,000 |
+
+On 32 cores, before (`d3a13ac5`) and after (`9b68c1a0`). The host withheld the vCPUs for 138 to 774 s in two of the three rounds, which
+show only that overload, so **one round** is usable. The former code had three further quiet runs, which are in parentheses.
+
+| | Before | After |
+| --- | --- | --- |
+| `throughput.py --distinct`: the pilot's µs for a task | 97 (95 to 99) | 73 |
+| Its tasks a second | 10,027 (9,893 to 10,256) | 13,041 |
+| `peers.py`, 32 nodes of 8 slots | 11,527 (9,290 to 11,194) | 14,122; HyperQueue 9,701 |
+| 32 nodes of 24 slots | Not run | 17,422; HyperQueue 9,985 |
+
+Three more alternating rounds with 24 slots, against `e69d8c6d`, with 0.5 to 23 s withheld: 11,343, 12,428 and 11,341 a second before, and 16,102, 14,266
+and 15,887 after, beside HyperQueue's 8,902, 8,332 and 8,375. In `throughput.py` with those slots the pilot took 61, 61 and 70 µs, and was still 83 to 89% busy.
+
+That is **1.7 to 1.9 times HyperQueue's rate, and the target of 2 is missed.** More slots put more tasks into each frame, which is what a
+queue on the node would do, so that was not built. Nor was a second dispatcher process, because the machine's own limit is close: at 7 slots a task
+cost 1,128 µs in its own process, 395 in the supervisor, 146 in the agent, 73 in the pilot, 45 in the store and 27 in the schedulers. That sum
+allows 17,600 a second on 32 cores. Bare spawn loops reach 24,900, so 20,000 needs 200 µs less in the supervisor and the agent, and 50 µs in the pilot.

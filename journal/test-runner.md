@@ -48,6 +48,19 @@ These have limits of a few seconds for real processes: `test_urgent_answer`, `te
 one test in `test_starvation`. None failed in the loaded run. The timed forms of a refusal at its deadline and of the beamline's
 trigger are in the release suite.
 
+## A search for races
+
+CI runs once, so a rare race refuses a good commit. Repetition found little: two runs of the 314 newest tests on two loaded cores had
+one failure. So the tests were also read, and run with delays in a copy of the source.
+
+| Method | Found | Change |
+| --- | --- | --- |
+| Reading the runner | Eight Hypothesis tests, the module `random` and the hashes of strings differed in each run. The build backend had no pin | `--seed`; the release suite draws fresh examples; `PIP_CONSTRAINT` |
+| Reading the tests | With `--once`, the other ranks may be `starting` at the grant. PSI/J wakes a waiter before its callback. A pilot explains a wait differently before its first allocation. A daemon reported a reload before its children had been sent it. None was reproduced | Each test waits for that state. The daemon sends first |
+| Loaded runs | Parsl's own tests allow 5 to 150 ms for a start. A TLS handshake that exceeded 2 s made a call watch another replica. The scan series needed 66 s instead of 60, and a batch of seeds 278 s of its 300 | Parsl's durations are scaled, with equal ratios. That handshake has no timeout. The other two have longer ones |
+| Stopping pytest's worker for 0.5 s about once a second, in two runs of 1,102 tests, most with mock servers | A poll of the leader counted as a gathered call | It is not counted |
+| 150 ms for each message to the leader, 1 s for a pilot's start and 100 ms for each spawn | `local up` returned while new nodes were still `draining`, and four tests expect them to be `free`. A documented example missed its 10 s, but only behind 100 such spawns | `local up` waits for their first proof |
+
 ## The first run of the release suite
 
 It ran at `d973b37f` for 22 minutes, beside other work, without the scripts and the tests of 1,000 nodes. Of 193 tests, 187 passed.
@@ -67,3 +80,17 @@ The first `make test` on 2 cores was stopped after 22 minutes, at 41%, with 13 f
 is private when `TMPDIR` is `/tmp`; CI's `TMPDIR` had hidden that. Five met four clusters at once and a busy disk, where a commit
 took over a second. A cluster now takes two slots on a small machine too, and about twenty modules moved, unchanged, from `quick`
 to `ci`.
+
+## The release suite of 0.6.0
+
+It ran whole at `3bbdc90a` in 43 minutes on 32 cores, of which four had other work for the first minutes. Of 403 tests, 395 passed, among them the promise checks, the upgrades and the
+three failures on 1,000 nodes. The source then got two fixes, for the first row and the last.
+
+| Failure | Cause | State |
+| --- | --- | --- |
+| Faults without rest, in three clusters: 16 of 2,251 large requests and one of 1,456 in bursts were missed. The gates passed | 10 of the 17 overlapped a fault of the leader's port, MTU or packets | [The rule was narrowed](gray-fault-latency.md), and [the test ran again](short-deadlines.md#3000-requests-on-the-source-of-060) |
+| The fourth cluster | The harness listed a pilot that exited before its fault | The harness skips such a pilot |
+| Apptainer, in one of seven checks | A submission was `unavailable`, because the check of its result directory took over 5 s in the emulated guest | Open, and not traced further |
+| A transfer through an unprivileged bridge repeated 12 tasks, where 10 are allowed. The gate passed | One node was emptied needlessly, as in the first run | Open, and not traced. It is too rare for a strict expected failure |
+| 1 of 2,000 fresh seeds of the oracle, 3138998792 | A reservation is accepted although a pilot's minimum keeps the only node outside a maintenance window | A known issue |
+| 1 of 1,500 fresh seeds of the simulator, 2505146921 | An urgent resize replaced a lost node. It made a healthy node reclaimable as its surplus, and then the lost one too | Fixed: the lost nodes come first |

@@ -103,38 +103,101 @@ The median of the medians is 230 ms against 213 ms. That is 8% more, but within 
 in both versions. So these runs show no slowdown, and cannot exclude one of a few percent. A request above 1 s occurred in two runs of the new version and
 in one of the old. Their cause was not traced.
 
-## On one machine, with the persistent supervisor and node sets
+## On one machine, with the persistent supervisor
 
-**The host was starved, so these runs show overload, not speed.** `storm.py --static --count 100 --warm-up 0.3` at `50720c0f` took 300 of 1,000
-real agents with 25 pilots on one VM of 32 cores, alternately with `bf90cf1b` (`--count 8`). That commit has no `--static`, so it was patched to run
-the same `probe.c`, with the same warm-up of 9 s. `floor.py --static --count 5` preceded each run. Three rounds were planned, and the time limit ended the second.
+`storm.py --static --count 15 --warm-up 0 --task-duration 600 --pause 0.4 --breakdown` took 300 of 1,000 real agents on one VM of 32 cores, three times
+at `7dc8d3e4`. The host stole 0.2 to 0.6%, every gate passed, and no node was emptied for nobody.
 
-| Run, in order | The gate | Start latency: p50, max | Regrowth: p50, max | The floor's p50 | Steal during the storm's script |
-| --- | --- | --- | --- | --- | --- |
-| `bf90cf1b`; 8 requests | Passed | 1.74, 3.71 s | 1.02, 2.99 s | 0.036 s | 3.7% |
-| `50720c0f`; 100 requests | Passed | 0.259, 0.967 s | 0.301, 2.03 s | 0.108 s | 6.2% |
-| The same with `--breakdown --node-cpu-time` | Not reached in 130 s | The first request took 19.7 s | | | Not recorded |
-| `bf90cf1b`; 8 requests | Passed | 8.23, 22.7 s | 9.30, 16.8 s | 1.33 s | 26% |
-| `50720c0f` | Not reached in 360 s | | | | The vCPUs waited 2,388 s for the host |
+| Medians of the three runs, ms | | |
+| --- | --- | --- |
+| Start latency | 155, 148, 151; max 282, 179, 183 | The targets of 2 floors and a p99 of 120 are **missed** |
+| The floor | 37, 41, 37 | |
+| Request and plan | 5, 5, 5 | |
+| Program checks, fences, kill and proof | 98, 91, 93 | Half of the nodes are dead after 67 to 70 |
+| Commit and first start; remaining starts | 12, 10, 10; 43, 42, 44 | |
+| Regrowth | 275, 278, 288; max 794 | The target of 300 is met |
 
-The third run was terminated, and nothing checked that its daemons had ended. So they may have added to the load of the last two.
+Until 90% of the commands have started, the cores compute for 68% of 149 ms. In the last run, divided by 32 cores:
 
-| The one complete run at `50720c0f` | |
+| Part | CPU ms of a request | ms of latency |
+| --- | --- | --- |
+| Supervisors | 959 | 30 |
+| Agents | 948 | 30 |
+| The victims' exits, the commands' starts, the keepers and the kernel's threads: about the floor's work | 766 | 24 |
+| Program lookups | 161 | 5 |
+| The leader 115, the store 87, the followers 70, and the pilots, the client and the other nodes 121 | 393 | 12 |
+| Idle: the plan, the commits, and the start and end of three rounds of messages | | 48 |
+
+### What stops the targets
+
+**Twice the floor is out of reach for this protocol on one machine.** With daemons that cost nothing, the floor's work, the head processes and the idle
+time would still take 84 ms, against a target of 74. The floor has no commit and no program check. Of our three commits two are on the path, and each of
+the three rounds waits for its last node.
+
+**The nodes' 65 ms are cache misses of the interpreter, with no hot spot.** `perf record -g` on 40 of 50 nodes and four cores was cut at each request's
+steps, and a `sys.setprofile` hook with the thread's CPU clock attributed the user time to functions. Microseconds for each taken node, user / kernel:
+
+| Process | Until the commit | Until the last start | Rest of the cycle |
+| --- | --- | --- | --- |
+| Agent | 1,250 / 260 | 1,350 / 200 | 4,870 / 1,360 |
+| Supervisor | 1,000 / 660 | 640 / 330 | 4,720 / 4,870 |
+| Keeper, lookups and copier | 240 / 50 | 80 / 20 | 1,370 / 670 |
+| Commands and `cat` | 0 / 710 | 190 / 240 | 1,740 / 2,900 |
+
+The daemons take 24 ms a cycle here, and 21 ms as the only taken node of a cluster, so **the target of 15 ms is missed**. The kernel has 8.4 ms of the 24:
+two sets of namespaces with three threads each, ten spawns, and their files. That leaves 6.6 ms for Python, which takes 15.5. The largest parts before
+the start are the run's variables and host file (0.6 ms), the reads of `/proc` at the kill (0.4 ms) and the seven outcomes (0.7 ms in both
+processes). That the misses are the cause is an inference, since the VM has no hardware counters: the first read of `/proc` or the first HMAC after a wake-up
+takes two to four times as long as the next.
+
+### Each change alone
+
+| Change | Its gain |
 | --- | --- |
-| The gate | **Passed**: 33,021 tasks, and 100 of 100 requests granted |
-| Start latency | **p50 259 ms**, p90 578 ms, **max 967 ms**. The fastest took 196 ms. 100 requests give no p99 |
-| The target, p50 <= 2 floors | **Missed**: 2.4 times this run's floor of 108 ms, which is itself three times the first run's |
-| The target, p99 <= 120 ms | **Missed** by every request |
-| Regrowth, target p50 <= 300 ms | **Missed**: p50 301 ms, max 2,033 ms |
-| Nodes emptied for nobody | **9**; the target is 0. The cause was not traced |
-| **Steps** | **p50; max**, in ms |
-| Request and plan | 5; 62 |
-| Intent, revocation, kill and proof | 164; 853. The floor's kill and proof: 89; 129 |
-| Commit and first start | 13; 26 |
-| Remaining starts | 75; 159. The floor's starts: 21; 30 |
-| Phases by node, shares of the cores, the last nodes, a cycle's CPU time | **Not measured**: they were the third run's |
+| The leader takes the equal reports of one loop iteration as a set (`a15403e4`) | For 300 model agents, 0.5 ms instead of 5.2 for the answers of the program check, in one traced request each |
+| The spare looks up the account after the program check, the spare is created at a close, lookups reuse their threads, and log records skip unused fields (`cb70ddcb`) | In one profile each: lookups 420 to 190 µs, the agent until the commit 1,220 to 1,110 µs, and the supervisor 1,540 to 1,470 µs. Before, 40% of the pilots' grants waited for their containment |
+| The lookup process is forked with the keeper (`9f8c3894`) | The slowest request of a run, which was the first, no longer waits for 300 forks. See the maximum below |
 
-**What stands in the way next.** The step that ends with the proof is 63% of the median and the only one long enough to explain the tail. It was
-also two thirds in the [quiet runs](persistent-supervisor.md#results) at `77f7410d`. The remaining starts are 29%. The plan, the commit and the first start
-together take 18 ms, so the work of the nodes is the first thing to profile. These runs cannot tell whether the latency has changed since
-`77f7410d`. That needs a repeat on a quiet host, with `--breakdown`.
+For 39 of 44 nodes on four cores of a shared machine, the commits alternated in three runs of 10 requests. Only the maximum is outside the noise.
+
+| Commit | Start latency: p50; max, ms | The daemons' CPU time for a cycle, ms |
+| --- | --- | --- |
+| `bc6dc483`, before | 111, 109, 107; 360, 229, 225 | 21.7, 23.6, 21.9 |
+| `a15403e4` | 145, 113, 118; 388, 200, 247 | 23.3, 22.6, 24.5 |
+| `cb70ddcb` | 112, 101, 126; 217, 250, 223 | 21.0, 21.7, 25.5 |
+| `9f8c3894` | 103, 100, 122; 141, 176, 180 | 21.2, 21.6, 23.9 |
+
+On 32 cores, `bc6dc483` took 241, 189 and 211 ms and `cb70ddcb` 283, 157 and 179 ms. But the host stole 6 to 11% in all runs except the one of 157 ms, so
+that shows overload and no gain. So did an earlier run at `50720c0f` with 6% of steal: p50 259 ms and max 967 ms in 100 requests, beside a floor of 108 ms. It emptied
+9 nodes for nobody, for a cause that was not traced.
+
+**A wrong guess: that the leader's thread is the limit.** It computes for three quarters of a request, mostly for 1,800 messages. Gateways from 100 nodes on
+lowered that from 122, 112 and 115 ms to 77, 75 and 85 ms, and in two runs the last victims died 8 and 14 ms earlier. But the starts then competed with the gateways,
+and the latency was 155, 158 and 168 ms, alternating with the runs above. The threshold stays at 1,500 nodes.
+
+Not built:
+
+| Option | Estimated gain | Why not |
+| --- | --- | --- |
+| One read of `/proc` for each kill instead of two | 2 ms | It needs a second path for kernels before 5.17, in the code that decides a result |
+| The proof before the killed attempts' outcomes | 10 ms | The fence and the spool would need a state for a node that is clean but has attempts without outcomes |
+| A cache of accounts across grants | Under 1 ms | Changed groups would apply up to 60 s late |
+
+### Against the first working version
+
+`bf90cf1b` has no `--static`, so both commits ran `storm.py --count 8 --task-duration 15` with the Perl probe, alternately on the same 32 cores. Every gate passed.
+
+| Run, in order | Start latency: p50, max, s | Regrowth: p50, max, s | Steal | CPU s of the whole run |
+| --- | --- | --- | --- | --- |
+| `bf90cf1b` | 1.29, 5.93 | 1.41, 12.42 | 1.3% | 1,241 |
+| `e0c65c1e` | 0.333, 0.450 | 0.597, 1.166 | 2.1% | 812 |
+| `bf90cf1b` | 1.49, 1.60 | 1.55, 1.80 | 0.7% | 1,061 |
+| `e0c65c1e` | 0.250, 0.314 | 0.414, 0.665 | 0.3% | 677 |
+| `bf90cf1b` | 1.41, 1.56 | 1.32, 1.68 | 0.2% | 1,014 |
+| `e0c65c1e` | 0.252, 0.324 | 0.458, 0.638 | 0.2% | 688 |
+
+The median start is 5.6 times as fast. **The fourth run emptied 3 nodes for nobody, on a quiet host.** Its logs were not kept, so the cause is unknown.
+
+## At 100,000 nodes
+
+The leader's thread is saturated at 100 requests a second, and 44% busy without any. [large-steps.md](large-steps.md#where-the-leaders-time-goes) has the profile.

@@ -139,6 +139,21 @@ MPICH's ranks sometimes all spin before the first collective in this set-up. We 
 and a pause there changed nothing. It also occurred in 1 of 70 runs of MPICH's own `mpiexec`, without nodelease, so it probably explains
 the run that hung.
 
+### A shorter and earlier start of the server
+
+`launch.py --nodes 2 --count 5` ran alternately on four cores of a shared machine, with 2 ranks on each node and MPICH 5. Each row adds to the one above.
+
+| Change | Medians of three runs, s | Above the floor, s |
+| --- | --- | --- |
+| The floor | 0.134, 0.137, 0.171 | |
+| None | 0.282, 0.262, 0.273 | 0.136 |
+| [Deferred imports](client.md#what-is-left-of-it), which take 58 ms instead of 84 | 0.249, 0.264, 0.251 | 0.114 |
+| The server starts beside the ranks if the program check has found `libmpi` among the program's libraries | 0.217, 0.216, 0.246 | 0.080 |
+
+That is 59% of the former overhead, so **the target of half is missed**, and 300 nodes were not measured. The early start costs a plain command nothing,
+unlike the rule by `ranks_per_node`. It does not apply to a script or to mpi4py, which loads the library later. What remains is the handoff's 25 ms and
+the start of an interpreter with asyncio, msgspec and cryptography.
+
 ## The end after a crash
 
 From the kill of one rank until no process of 4 nodes held a shared file lock, 10 samples each had a median of 0.30 s under MPICH and

@@ -7,6 +7,7 @@ import pytest
 
 from nodelease.client.config import CONFIG_VARIABLE
 from tests.cluster.support import REPLICA_COUNT
+from tests.hypothesis_settings import replace_local_constants
 
 # A busy node uses about 12 pids, and kernel.pid_max may be 32768.
 LARGE_CLUSTER_NODE_COUNT = 200
@@ -19,6 +20,12 @@ def isolate_default_cluster(tmp_path_factory):
         patch.delenv(CONFIG_VARIABLE, raising=False)
         patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
         yield
+
+
+@pytest.fixture(autouse=True)
+def isolate_hypothesis_constants(request):
+    if request.node.get_closest_marker("hypothesis"):
+        replace_local_constants(request.getfixturevalue("monkeypatch"))
 
 
 @contextlib.contextmanager

@@ -32,11 +32,13 @@ class MemoryStore:
     async def get_prefix(self, prefix):
         return {key: value for key, value in self.records.items() if key.startswith(prefix)}
 
-    async def put(self, key, value):
-        self.records[key] = value
+    async def put(self, key, value, other_puts=None):
+        self.records |= {key: value, **(other_puts or {})}
 
-    async def put_if_absent(self, key, value):
-        return self.records.setdefault(key, value)
+    async def put_if_absent(self, key, value, other_puts=None):
+        if key not in self.records:
+            await self.put(key, value, other_puts)
+        return self.records[key]
 
     async def delete(self, key):
         self.records.pop(key, None)

@@ -1,4 +1,4 @@
-# K-10: answers overstate counts
+# Answers overstate counts
 
 **Found by.** An independent test of everyday use.
 

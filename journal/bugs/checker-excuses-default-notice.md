@@ -1,6 +1,6 @@
 # The checker excused a notice period that the pilot did not have
 
-**Found by** a second reader of the changed tests.
+**Found by** a separate review of the changed tests.
 
 **Cause.** When loans got a notice, the checker excused the default of 2 s before every return, also with `notice_s=0`. The two tests of a loan's return moved to `notice_s=0`, and no longer covered the default.
 

@@ -9,4 +9,4 @@
 - **Failed attempt.** A change of etcd's `--snapshot-count` was tried against that copy, and failed.
 - **Tests.** `tests/reproductions/operations/corrupt_member_outvotes_healthy_one.py`, `tests/store/test_integrity.py`.
 
-The script once exceeded its limit of 300 s. Its 11,000 entries took 80 s as serial commits of the ledger, so concurrent writes now make them. No second reader has checked that change.
+The script once exceeded its limit of 300 s. Its 11,000 entries took 80 s as serial commits of the ledger, so concurrent writes now make them. No separate review has checked that change.

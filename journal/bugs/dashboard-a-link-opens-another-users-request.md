@@ -1,4 +1,4 @@
-# D-4: a link opens another user's request
+# A link opens another user's request
 
 **Found by.** An independent test of the dashboard in a browser.
 

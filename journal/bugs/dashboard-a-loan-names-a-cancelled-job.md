@@ -1,4 +1,4 @@
-# D-1: a loan names a cancelled job
+# A loan names a cancelled job
 
 **Found by.** An independent test of the dashboard in a browser.
 

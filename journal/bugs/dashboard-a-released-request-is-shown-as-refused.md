@@ -1,4 +1,4 @@
-# D-6: a released request is shown as refused
+# A released request is shown as refused
 
 **Found by.** An independent test of the dashboard in a browser.
 

@@ -1,4 +1,4 @@
-# D-11: a request for free nodes shows a return
+# A request for free nodes shows a return
 
 **Found by.** An independent test of the dashboard in a browser.
 

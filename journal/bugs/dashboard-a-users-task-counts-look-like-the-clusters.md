@@ -1,4 +1,4 @@
-# D-3: a user's task counts look like the cluster's
+# A user's task counts look like the cluster's
 
 **Found by.** An independent test of the dashboard in a browser.
 

@@ -1,4 +1,4 @@
-# D-12: four small untrue statements
+# Four small untrue statements
 
 **Found by.** An independent test of the dashboard in a browser.
 

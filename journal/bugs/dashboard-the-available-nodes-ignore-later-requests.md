@@ -1,4 +1,4 @@
-# D-2: the available nodes ignore later requests
+# The available nodes ignore later requests
 
 **Found by.** An independent test of the dashboard in a browser.
 

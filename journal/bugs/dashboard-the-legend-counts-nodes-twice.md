@@ -1,4 +1,4 @@
-# D-7: the legend counts nodes twice
+# The legend counts nodes twice
 
 **Found by.** An independent test of the dashboard in a browser.
 

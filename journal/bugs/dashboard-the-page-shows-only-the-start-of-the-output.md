@@ -1,4 +1,4 @@
-# D-9: the page shows only the start of the output
+# The page shows only the start of the output
 
 **Found by.** An independent test of the dashboard in a browser.
 

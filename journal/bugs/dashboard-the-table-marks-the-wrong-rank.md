@@ -1,4 +1,4 @@
-# D-5: the table marks the wrong rank
+# The table marks the wrong rank
 
 **Found by.** An independent test of the dashboard in a browser.
 

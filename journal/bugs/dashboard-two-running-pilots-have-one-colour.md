@@ -1,4 +1,4 @@
-# D-8: two running pilots have one colour
+# Two running pilots have one colour
 
 **Found by.** An independent test of the dashboard in a browser.
 

@@ -1,6 +1,6 @@
 # Dask could report a subprocess that `scancel` had killed
 
-- **Found by:** A reading of the code (K-7).
+- **Found by:** A reading of the code.
 - **Symptom:** In a test that signals in the order of `proctrack/linuxproc`, the task returned its subprocess's signal
   as its result. It was not run under Slurm.
 - **Cause:** That order signals a subprocess before the worker, which discarded outcomes only after its own signal.

@@ -10,6 +10,6 @@ directory always holds `TMPDIR`, so the machine's was always read. That read tak
 directory holds, and all nodes of a local cluster share it. 0.4.0 had no such check.
 
 **Fix.** Entries that cannot conflict are left out while listing. The machine's directory is read only if a command has
-left a private entry. The mounts themselves still take the lock, and the tester's load was not repeated.
+left a private entry. The mounts themselves still take the lock, and that test's load was not repeated.
 
 **Test.** `tests/agent/test_hidden_entries.py`.

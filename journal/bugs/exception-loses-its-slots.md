@@ -1,6 +1,6 @@
 # An exception lost the attributes in its `__slots__`
 
-- **Found by:** An independent tester, as a lead. A unit test confirmed it.
+- **Found by:** An independent test, as a lead. A unit test confirmed it.
 - **Symptom:** Reading such an attribute of an unpickled exception raised `AttributeError`.
 - **Cause:** Python's reducer of exceptions and the [rebuild without a constructor](exception-loses-its-type.md) both
   restored only `args` and `__dict__`.

@@ -1,6 +1,6 @@
 # Floods of handshakes, of calls without a token or of urgent requests broke deadlines
 
-**Found by** a reading of the overload tests (K-38), and then shown on a site of 4 nodes.
+**Found by** a reading of the overload tests, and then shown on a site of 4 nodes.
 
 **Symptom.** Requests with a deadline of 3 s were `unavailable` under calls without a token on 1,500 connections, and under a flood of
 handshakes, which also used all 20,000 descriptors of the leader. Under urgent requests on 1,500 connections they took 1.2 to 1.7 s.

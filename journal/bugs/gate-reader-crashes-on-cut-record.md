@@ -1,4 +1,4 @@
-# T-8: the gate's reader crashes on a cut record
+# The gate's reader crashes on a cut record
 
 **Found by.** A reading of the project's checks.
 

@@ -1,6 +1,6 @@
 # A large launch through a gateway delayed a later Revoke
 
-**Found by** reading (K-32). Shown only in a test of one gateway with a slowed connection, where a `Revoke` followed all 100 earlier Grants.
+**Found by** reading. Shown only in a test of one gateway with a slowed connection, where a `Revoke` followed all 100 earlier Grants.
 
 **Cause.** The leader sends 32 MiB of commands in a step, but on a gateway's link a Grant is small, so the steps did not slow down. The gateway
 then encoded and encrypted up to 2 GiB in order.

@@ -1,4 +1,4 @@
-# A request was `granted`, and its ranks never started (K-12)
+# A request was `granted`, and its ranks never started
 
 - **Found by** the promise check and the fault harness.
 - **Causes.** (1) After an outage of all schedulers with a stepped wall clock, the deadline was unknown, so no Grant was sent:

@@ -1,6 +1,6 @@
 # A job of about 100,000 nodes deposes each leader in turn (open)
 
-**Found by** the [measurement of request rates](../request-rate.md) (K-29).
+**Found by** the [measurement of request rates](../request-rate.md).
 
 **Cause.** `MAX_STARTING_NODE_COUNT` bounds the entries that start together, but one entry of any size is granted in one step.
 

@@ -1,4 +1,4 @@
-# Checks that had been loosened, or never ran (T-4, T-6, T-9)
+# Checks that had been loosened, or never ran
 
 - **Found by** a reading of the tests' history.
 

@@ -1,6 +1,6 @@
 # The leader lost its term, and live nodes were quarantined, when thousands emptied at once (open)
 
-**Found by** the [runs at 24,120 and 100,000 nodes](../loaded-cluster.md) (K-28).
+**Found by** the [runs at 24,120 and 100,000 nodes](../loaded-cluster.md).
 
 **Tried** with `benchmarks/scale.py` on 4,000 model agents in 4 processes and 30 pilots, on a busy machine. No term ended without a fault in three runs,
 neither during 10 requests for 3,000 busy nodes nor when all tasks ended at once. Those requests quarantined no node. Larger sizes were not run.

@@ -1,6 +1,6 @@
 # A resize or a release left a pilot's minimum on reserved nodes
 
-- **Found by** an independent test of the scheduler (the resize) and by reading (the release, K-17). A request inside the
+- **Found by** an independent test of the scheduler (the resize) and by reading (the release). A request inside the
   reservation was refused. The built-in pilot also releases unasked: the nodes that fit none of its tasks.
 - **Cause.** The reservation counted on the minimum resting on the pilot's plain nodes, and both paths took those away.
 - **Fix.** A resize reclaims from the pools in which the plan for urgent requests can take the pilot's nodes. A release for

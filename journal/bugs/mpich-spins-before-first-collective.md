@@ -1,6 +1,6 @@
 # MPICH's ranks sometimes spin before the first collective (outside nodelease)
 
-**Found by** the launch benchmark (K-33), and again by a run of the Slurm suite, where `test_world_on_the_pool[pypi-mpich]` hung.
+**Found by** the launch benchmark, and again by a run of the Slurm suite, where `test_world_on_the_pool[pypi-mpich]` hung.
 
 **How it showed.** No rank printed anything until the walltime ended. Backtraces showed the ranks polling in libfabric, inside `MPI_Init`.
 

@@ -1,6 +1,6 @@
 # The retry of a very old run started its command again
 
-**Found by** a reading of the manual (K-9), and reproduced with `history_record_count=2`.
+**Found by** a reading of the manual, and reproduced with `history_record_count=2`.
 
 **Cause.** A run's summary was deleted after 50,000 later ones, and nothing else knew its id.
 

@@ -1,4 +1,4 @@
-# An outage of all schedulers with a stepped wall clock refused feasible requests (K-14)
+# An outage of all schedulers with a stepped wall clock refused feasible requests
 
 - **Found by** the promise check, which then excused it. Without the excuse, the record of seed 3384103134 has one such refusal.
 - **How it showed.** Open requests were refused with "no two clocks agree", granted ranks were `not_started`, and undelivered loans ended.

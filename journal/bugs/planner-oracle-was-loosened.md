@@ -1,6 +1,6 @@
 # The planner's oracle excused kills for nobody
 
-- **Found by** a review of changed tests (T-2), and by the oracle on new seeds (K-15, K-16).
+- **Found by** a review of changed tests, and by the oracle on new seeds.
 - **The oracle.** The excuses `is_unpredictable`, `_has_slow_peer`, `_is_replaced_by_idle_node` and `has_idle_nodes` are removed.
   The other changes that [planner-checker.md](../planner-checker.md) lists remain. Seeds 0 to 7,999 then had 4 failures.
 - **Causes and fixes.**
@@ -12,7 +12,7 @@
 - **Result.** **No gain on new seeds.** Under the restored oracle, seeds 9,000,000 to 9,004,999 had 6 failures before and 6 after; kills for
   nobody went from 4 to 3. Two seeds were fixed and two are new: 9002327 already failed just before these changes, and 9004578
   appeared with them; its head waits for a node that stays quarantined after its repair.
-  Of the nine seeds of K-15 and K-16, five now pass.
+  Of the nine new seeds that failed, five now pass.
 - **Cost.** Such a request depends on a run's nodes emptying in time, as it did on the victims'.
 - **Open.** Seeds 1005243, 1013780, 1007982 and 1008686 were traced and not fixed; the first needs a pilot's floor to move over time.
   In seed 540 the oracle takes a node whose lost command still runs for available. A victim that is slow without a prediction, or

@@ -1,4 +1,4 @@
-# The promise check had never passed on the last source (T-1)
+# The promise check had never passed on the last source
 
 - **Found by** a reading of the journal.
 - **Cause.** It requires that some attempt runs into the notice before a loan's end, and left it to chance which pilot borrows.
@@ -21,6 +21,6 @@ its maximum first. They are now cancelled before its start. That phase alone the
 
 `three_failures` was not run: its 1,000 nodes are fixed in the test, and 60 were available.
 
-A second reader found that `check_extensions` kept its tolerance of 1.5 s, which includes the spawn, when it began to count
+A separate review found that `check_extensions` kept its tolerance of 1.5 s, which includes the spawn, when it began to count
 from the spawn. It has its original condition again, with one exception: a rank that ran until 0.25 s before its promised end,
 as those two did. A new corruption, which the looser check missed, shows the difference.

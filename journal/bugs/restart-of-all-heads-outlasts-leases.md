@@ -1,6 +1,6 @@
 # A restart of all heads at a large size can outlast the leases (open)
 
-**Found by** the [reconnect storm](../reconnect-storm.md) at 19,500 nodes, where 3.8 s of a lease were left (K-30).
+**Found by** the [reconnect storm](../reconnect-storm.md) at 19,500 nodes, where 3.8 s of a lease were left.
 
 **Tried** three times with `benchmarks/scale.py` on 4,000 model agents in 4 processes and 30 pilots. All store members, schedulers, service hosts and
 pilots were killed, and started again after 1 s. Requests continued. The new term began after 5 to 6 s, and the gate passed each time.

@@ -1,4 +1,4 @@
-# A task loses what it wrote under /tmp (K-3)
+# A task loses what it wrote under /tmp
 
 **Found by.** An independent test of plain command-line use.
 

@@ -1,4 +1,4 @@
-# A slow login survives a handoff (K-36)
+# A slow login survives a handoff
 
 **Found by.** A reading of the code.
 

@@ -1,6 +1,6 @@
 # A task too long for shortened holders is queued without end
 
-**Found by.** A reading of the code (K-23).
+**Found by.** A reading of the code.
 
 **Symptom.** In a test with holders of 45 s and a configured limit of 110 s, a long task was queued again after every
 holder.
@@ -13,7 +13,7 @@ shorten.
 
 **Cost.** One field in a holder's description.
 
-**Not changed.** K-23 also says that the site's `Epilog` and a fenced agent can overlap an urgent script under
+**Not changed.** The reading also found that the site's `Epilog` and a fenced agent can overlap an urgent script under
 `select/linear`. That breaks no promise: the node is proven free of tasks first, and Slurm starts any job with a node
 list beside an `Epilog` under that plug-in. `select/cons_tres` waits.
 

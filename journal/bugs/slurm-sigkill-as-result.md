@@ -1,6 +1,6 @@
 # Slurm's SIGKILL can become a task's result
 
-**Found by.** A reading of the code (K-6).
+**Found by.** A reading of the code.
 
 **Symptom.** Not seen under cgroup v1. In a test, SIGKILL of a task and its init gave the outcome `exited` at once.
 

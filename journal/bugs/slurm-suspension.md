@@ -1,6 +1,6 @@
 # A suspension fails tasks, or keeps them beside a Slurm job
 
-**Found by.** A lead from a test of the Slurm integration, and a reading of the code (K-23).
+**Found by.** A lead from a test of the Slurm integration, and a reading of the code.
 
 **Symptom.** Under `slurm exec`, a task of 5 s with a limit of 10 s failed after a suspension of 13 s. The bridge
 rejects a partition that suspends, but not a QOS that does.

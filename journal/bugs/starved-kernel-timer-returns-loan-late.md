@@ -21,7 +21,7 @@ lock of a mapped file, which all processes that map it share.
 Again 4 of 6 runs failed: only 9 inits got that far before their keepers' exits killed them, and killed tasks need a
 core too.
 
-**Open.** No margin bounds an exit that gets no CPU. This is the known issue of
+**Limit.** No margin bounds an exit that gets no CPU, as in
 [heavy-tasks-outlast-loan.md](heavy-tasks-outlast-loan.md).
 
 **Tests.** The four cases with stopped agents in `tests/cluster/test_loan_return.py` and `tests/loans/test_loans.py` have

@@ -1,4 +1,4 @@
-# A pilot's tasks on a node share a session (K-24)
+# A pilot's tasks on a node share a session
 
 **Found by.** A reading of the code.
 
@@ -12,6 +12,11 @@ which is worse, and was undone. The bug is open.
 **Not attempted.** A command needs a session that another process has created. `posix_spawn` cannot do that, and an init
 can call `setsid` only once, so each start would need an intermediate process. On a local cluster with autogroup scheduling,
 each task would also get the CPU share of a store member, which [has delayed commits](../handoff-latency.md).
+
+**Measured, and not built.** In C, an intermediate process that calls `setsid` and creates the command with `CLONE_PARENT` raised the CPU time
+of a start of `/bin/true` from 691, 641 and 552 µs to 876, 831 and 820 µs. That is more than twice a task's whole cost in the pilot,
+and every regrowth would pay it for each slot. The chain of `makecontext` calls that starts an init cannot replace `posix_spawn` there,
+because it cannot stop at a failed `chdir`.
 
 **Test.** `test_each_task_has_its_own_session` in `tests/agent/test_former_owner.py` is expected to fail. It compares the
 session ids of two tasks; its predecessor required a task to lead its session.

@@ -1,4 +1,4 @@
-# T-5 and T-7: tests that other tests starve
+# Tests that other tests starve
 
 **Found by.** A reading of the project's checks.
 

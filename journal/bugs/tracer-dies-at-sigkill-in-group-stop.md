@@ -12,7 +12,7 @@
   then ended the exit stop instead. ptrace cannot resume a tracee only from a given stop, so the test demanded what no tracer can do.
 
 **Fix.** The tracer ignores that `EIO`, and handles the exit stop next. The case `threads` became two with the same assertions: after a group
-stop the main thread takes the signal, and without one the untraced thread does. A second reader found that this dropped the
+stop the main thread takes the signal, and without one the untraced thread does. A separate review found that this dropped the
 combination of both, so a third test asserts its exit code.
 
 **Tests.** In `tests/agent/test_teardown.py`: `test_tracer_survives_a_sigkill_between_a_group_stop_and_its_answer` and

@@ -11,6 +11,7 @@ if TYPE_CHECKING:
     from nodelease.client.async_client import AsyncClient
     from nodelease.client.checkpoints import report_checkpoint
     from nodelease.client.client import Client
+    from nodelease.client.login import login
     from nodelease.client.task_file import read_task_file
     from nodelease.client.waiting import WaitTimeoutError
     from nodelease.functions.executor import Executor, TaskFailedError
@@ -48,6 +49,7 @@ __all__ = [
     "WaitTimeoutError",
     "Work",
     "Worker",
+    "login",
     "read_task_file",
     "report_checkpoint",
 ]
@@ -63,6 +65,7 @@ _MODULES = {
     "WaitTimeoutError": "client.waiting",
     "Work": "protocol.workers",
     "Worker": "protocol.workers",
+    "login": "client.login",
     "read_task_file": "client.task_file",
     "report_checkpoint": "client.checkpoints",
 }

@@ -13,10 +13,11 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from nodelease.files import write_private_file
 from nodelease.protocol.identifiers import validate_name
+from nodelease.protocol.revocations import BACKDATING_S
 from nodelease.transport.tls import Identity
 
 STORE_ROLE = "store"
-BACKDATING = timedelta(days=30)  # A certificate stays valid when the wall clock steps back.
+BACKDATING = timedelta(seconds=BACKDATING_S)
 VALIDITY = timedelta(days=3650)
 # Browsers connect to schedulers, and Apple's reject a server certificate that is valid for longer.
 BROWSER_VALIDITY = timedelta(days=824) - BACKDATING

@@ -20,6 +20,9 @@ Seconds = Annotated[float, Meta(gt=0, le=MAX_DURATION_S)]
 Duration = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
 SectionT = TypeVar("SectionT", bound=Struct)
 
+NOBODY_USER_ID = 65534  # A system account, although its id is above `min_user_id`.
+STEP_ALLOWANCE_PER_NODE_S = 50e-6  # About five times what a step needs. See journal/large-steps.md.
+
 
 class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     pass
@@ -84,6 +87,20 @@ class NodeSettings(Section, frozen=True, kw_only=True):
                     raise ValueError(f"{name} contains {path!r}, which is not an absolute path below /")
 
 
+class Container(Section, frozen=True, kw_only=True):
+    command: Annotated[tuple[str, ...], Meta(min_length=1)]  # The user's command follows it.
+
+    def __post_init__(self) -> None:
+        text = " ".join(self.command).replace("{{", "").replace("}}", "")
+        if "{image}" not in text or re.search(
+            r"[{}\0]", re.sub(r"\{(image|(working|run)_directory)\}", "", text)
+        ):
+            raise ValueError(
+                f"command={list(self.command)} must contain {{image}}, and no other placeholder than "
+                "{working_directory} and {run_directory}"
+            )
+
+
 class Timeouts(Section, frozen=True, kw_only=True):
     leader_timeout_s: Seconds = 1.0  # A follower takes over after this long without a leader's write.
     # A follower takes over sooner, after this long, if the leader's machine is silent or its process stopped.
@@ -106,6 +123,10 @@ class Timeouts(Section, frozen=True, kw_only=True):
     def authority_timeout_s(self) -> float:
         """The longest time that a leader acts without a confirmed write."""
         return 3 * self.leader_timeout_s
+
+    def compute_step_allowance_s(self, node_count: int) -> float:
+        """Return by how much a leader's step may exceed `authority_timeout_s`. It can change every node."""
+        return min(STEP_ALLOWANCE_PER_NODE_S * node_count, self.pilot_lease_s / 2)
 
     @property
     def lease_timeouts(self) -> LeaseTimeouts:
@@ -132,12 +153,14 @@ class Policy(Section, frozen=True, kw_only=True):
     urgent_headroom_nodes: Annotated[int, Meta(ge=0)] | None = None  # Default: 10% of the nodes.
     # Apply the headroom to batch jobs and pilots' minimums too. Default: true, unless there is a [pool].
     headroom_limits_jobs: bool | None = None
-    # The next three limit every role but `admin`.
+    # The next four limit every role but `admin`.
     max_walltime_s: Seconds = 7 * 86_400.0
     max_priority: int = 100
     max_user_min_nodes_fraction: Annotated[float, Meta(ge=0, le=1)] = 0.5  # Over all pilots of one user.
+    requires_account: bool = False
     max_pilot_min_nodes: Annotated[int, Meta(ge=0)] | None = None
     reclaim_grace_s: Duration = 30.0  # For every reclaim but an urgent request's.
+    preference_loss_s: Duration = 60.0  # For each slot: what `prefer_label` may add to twice the least loss.
     idle_release_s: Seconds = 60.0  # A pilot releases a node that others want after this idle time.
     fault_exclusion_s: Seconds = 600.0  # A node that a pilot finds faulty is out of use for this time.
     refuses_oversized_tasks: bool = True  # Those that fit no registered node.
@@ -145,6 +168,8 @@ class Policy(Section, frozen=True, kw_only=True):
     min_loan_s: Seconds = 3.0
     max_loan_s: Seconds = 300.0  # A loan is extended while its job waits; see journal/planner-checker.md.
     urgent_estimate_s: Seconds = 60.0  # Loans assume this run time of a young urgent command.
+    urgent_charge_factor: Annotated[float, Meta(ge=0, le=1000)] = 1.0
+    fair_share_half_life_s: Duration = 7 * 86_400.0  # With 0, there is no fair share.
     history_record_count: Annotated[int, Meta(ge=1)] = 2_000  # Ended requests and jobs that are kept.
     run_log_retention_s: Duration = 90 * 86_400.0  # After a run's end. With 0, no log is deleted.
     pilot_retention_s: Duration = 0.0  # Of an ended pilot with its results. With 0, until it is deleted.
@@ -191,6 +216,38 @@ class Pool(Section, frozen=True, kw_only=True):
             raise ValueError(f"min_nodes={self.min_nodes} is greater than max_nodes={self.max_nodes}")
 
 
+class Auth(Section, frozen=True, kw_only=True):
+    """How users authenticate without a token from an administrator, and the role of each Unix group."""
+
+    munge_socket: str | None = None  # It enables `nodelease login`.
+    login_lifetime_s: Seconds = 12 * 3600.0
+    admin_groups: tuple[str, ...] = ()
+    urgent_groups: tuple[str, ...] = ()
+    user_groups: tuple[str, ...] | None = None  # Default: every account that no other group gives a role.
+    viewer_groups: tuple[str, ...] = ()
+    urgent_node_quota: Annotated[int, Meta(ge=1)] | None = None  # Of each user in `urgent_groups`.
+    oidc_issuer: str | None = None
+    oidc_audience: str | None = None
+    oidc_user_claim: str = "sub"  # The name of the Unix account. No user may be able to choose its value.
+    oidc_ca_file: str | None = None  # Default: the authorities of the operating system.
+
+    @property
+    def issuer_settings(self) -> tuple[str | None, ...]:
+        return self.oidc_issuer, self.oidc_audience, self.oidc_user_claim, self.oidc_ca_file
+
+    def __post_init__(self) -> None:
+        if self.munge_socket is not None and (
+            not os.path.isabs(self.munge_socket) or "\0" in self.munge_socket
+        ):
+            raise ValueError(f"munge_socket={self.munge_socket!r} is not an absolute path")
+        if self.oidc_issuer is not None and not self.oidc_issuer.startswith("https://"):
+            raise ValueError(f"oidc_issuer={self.oidc_issuer!r} is not an HTTPS URL")
+        if bool(self.oidc_issuer) != bool(self.oidc_audience):
+            raise ValueError(
+                "oidc_issuer and oidc_audience need each other, or any service's token would pass"
+            )
+
+
 class SiteConfig(Section, frozen=True, kw_only=True):
     """Paths are relative to the directory of the file."""
 
@@ -206,7 +263,9 @@ class SiteConfig(Section, frozen=True, kw_only=True):
     policy: Policy = Policy()
     node: NodeSettings = NodeSettings()
     gateway: Gateway = Gateway()
+    auth: Auth = Auth()
     pool: Pool | None = None
+    container: Container | None = None
     hook: tuple[Hook, ...] = ()
     health_hook: tuple[HealthHook, ...] = ()
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import fcntl
 import logging
+import os
 import re
 import resource
 import signal
@@ -29,17 +31,35 @@ class JsonFormatter(logging.Formatter):
 
 
 def configure_logging() -> None:
+    # No field has them, and they are a third of a record's cost. See "Optimization" in the Logging HOWTO.
+    logging._srcfile = None
+    logging.logThreads = logging.logProcesses = logging.logMultiprocessing = False
     log_handler = logging.StreamHandler()
     log_handler.setFormatter(JsonFormatter())
     logging.basicConfig(level=logging.INFO, handlers=[log_handler], force=True)
+
+
+def _raise_descriptor_limit() -> int:
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    return descriptor_limit
+
+
+def reserve_descriptors(descriptor_count: int) -> None:
+    """Grow the kernel's descriptor table to `descriptor_count` entries, or to the hard limit.
+
+    In a process with threads, each doubling of the table blocks its caller for an RCU grace period.
+    """
+    last_descriptor = min(descriptor_count, _raise_descriptor_limit()) - 1
+    with open(os.devnull, "rb") as null_file:
+        os.close(fcntl.fcntl(null_file, fcntl.F_DUPFD_CLOEXEC, last_descriptor))
 
 
 def run_daemon(serve: Callable[[], Awaitable[None]], *, raises_descriptor_limit: bool = True) -> None:
     """Run `serve` until it returns, or until SIGTERM or SIGINT cancels it."""
     configure_logging()
     if raises_descriptor_limit:
-        _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+        _raise_descriptor_limit()
 
     async def serve_until_signal() -> None:
         task = asyncio.ensure_future(serve())

@@ -43,6 +43,7 @@ _SYSTEM_CALL_NUMBERS = {
     "s390x": (280, 206, 210, 208),
 }
 _KEYCTL_JOIN_SESSION_KEYRING = 1
+_M_ARENA_MAX = -8
 _MFD_CLOEXEC = 1
 _MS_NOSUID_NODEV = 0x6
 _MS_NOEXEC = 0x8
@@ -89,6 +90,11 @@ def call_kernel(call_name: str, *arguments: int) -> int:
 @functools.cache
 def _get_call_number(call_name: str) -> int:
     return _SYSTEM_CALL_NUMBERS[os.uname().machine][_SYSTEM_CALL_NAMES.index(call_name)]
+
+
+def limit_malloc_arenas() -> None:
+    """Have all threads share one heap. Under the GIL, further ones only add pages and system calls."""
+    _libc.mallopt(_M_ARENA_MAX, 1)
 
 
 def sync_file_system(descriptor: int) -> None:

@@ -26,8 +26,12 @@ def explain_missing_library(
     working_directory: str,
     library_path: str,
     run_process: Callable[..., "subprocess.CompletedProcess[Any]"] = subprocess.run,
+    on_libraries: Callable[[list[bytes]], None] = lambda _: None,
 ) -> str | None:
-    """Return what the executable file at `path` lacks, or None. No code of that file runs."""
+    """Return what the executable file at `path` lacks, or None. No code of that file runs.
+
+    `on_libraries` gets the paths of its libraries, if the loader has found all.
+    """
     if (loader := _read_loader(path)) is None:
         return None
     if not os.path.exists(os.path.join(working_directory, loader)):
@@ -38,6 +42,7 @@ def explain_missing_library(
     key = (path, status.st_ino, status.st_ctime_ns, library_path)
     libraries, directory = _libraries.get(key), os.fsencode(working_directory)
     if libraries is not None and all(_is_readable(os.path.join(directory, each)) for each in libraries):
+        on_libraries(libraries)
         return None
     result = run_process(
         [loader, "--list", os.path.realpath(path)],  # The kernel too resolves the path for $ORIGIN.
@@ -50,7 +55,8 @@ def explain_missing_library(
     if len(_libraries) >= MAX_CACHED_PROGRAM_COUNT:
         _libraries.clear()
     if result.returncode == 0:
-        _libraries[key] = _LIBRARY_PATTERN.findall(result.stdout)
+        libraries = _libraries[key] = _LIBRARY_PATTERN.findall(result.stdout)
+        on_libraries(libraries)
     return None
 
 

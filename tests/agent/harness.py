@@ -5,12 +5,14 @@ import contextlib
 import itertools
 import os
 import pwd
+import signal
 import subprocess
 import sys
 import tempfile
 from functools import partial
 from pathlib import Path
 
+from nodelease.agent.containment.process_table import read_thread_states
 from nodelease.certificates import create_certificates
 from nodelease.directory_markers import write_site_id
 from nodelease.linux import get_status_field, read_proc_file
@@ -61,9 +63,20 @@ run_agent(config, AgentOptions("node1", "127.0.0.1:0", directory / "run", slots=
 wait_until = partial(poll_until, timeout_s=TIMEOUT_S, interval_s=0.005)
 
 
+async def stop_process(pid):
+    """Return when every thread has stopped. The others run on until one of them has received the signal."""
+    os.kill(pid, signal.SIGSTOP)
+    await wait_until(lambda: read_thread_states(pid) == {b"T"})
+
+
 def list_children(pid):
     paths = (f"{pid}/task/{thread_id}/children" for thread_id in os.listdir(f"/proc/{pid}/task"))
     return [int(child) for path in paths for child in read_proc_file(path).split()]
+
+
+def list_keepers(site):
+    children = list_children(site.process.pid)
+    return [pid for pid in children if read_proc_file(f"{pid}/comm") == b"nodelease-keep\n"]
 
 
 def list_inits(supervisor_pid):

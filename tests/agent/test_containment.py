@@ -40,8 +40,10 @@ from tests.agent.harness import (
     QUEUE_ID,
     list_children,
     list_inits,
+    list_keepers,
     list_main_processes,
     open_site,
+    stop_process,
     wait_until,
 )
 
@@ -84,7 +86,7 @@ def is_alive(site, name):
 
 def find_containment(site):
     """Return the pids of the keeper, the supervisor and the init that have commands."""
-    for keeper_pid in list_children(site.process.pid):
+    for keeper_pid in list_keepers(site):
         for supervisor_pid in list_children(keeper_pid):
             if list_main_processes(supervisor_pid):
                 init_pid = list_inits(supervisor_pid)[0]  # A spare's is younger.
@@ -109,7 +111,10 @@ async def test_task_gets_minimal_environment_and_inline_output(site):
     environment = dict(line.split("=", 1) for line in lines)
     assert all(environment.pop(name) for name in ("PATH", "HOME", "LANG", "TMPDIR"))
     assert environment.pop("NODELEASE_CHECKPOINT_PIPE").startswith("/")
+    thread_variables = environment.pop("NODELEASE_RUN_VARIABLES").split(",")
+    assert all(environment.pop(name).isdigit() for name in thread_variables)
     assert environment == {
+        "NODELEASE_SLOTS": "1",
         "USER": site.agent_user,
         "A": "b c",
         "PWD": str(site.work_directory),
@@ -256,7 +261,7 @@ patch("nodelease.linux.unshare_namespaces", side_effect=PermissionError("forbidd
 @with_agent
 async def test_time_limit_kills_the_attempt(site):
     pilot = await site.grant_to_pilot(1)
-    pilot.launch(1, ("sleep", "600"), time_limit_s=0.05)
+    pilot.launch(1, ("sleep", "600"), time_limit_s=2)  # A start that takes longer has no exit code.
     outcome = await pilot.receive_outcome(1)
     assert (outcome.kind, outcome.exit_code) == ("timed_out", -signal.SIGKILL)
 
@@ -305,7 +310,7 @@ async def test_task_that_ended_unreaped_before_the_signal_is_exited(site, grace_
     pilot.launch(1, (LOCK + "touch {0}; ").format("task") + WAIT_FOR.format("finish"))
     await site.wait_for_files("task")
     supervisor_pid = find_containment(site)["supervisor"]
-    os.kill(supervisor_pid, signal.SIGSTOP)
+    await stop_process(supervisor_pid)
     (site.work_directory / "finish").touch()
     await wait_until(
         lambda: ") Z " in Path(f"/proc/{list_main_processes(supervisor_pid)[0]}/stat").read_text()
@@ -493,7 +498,7 @@ async def test_reopening_a_stream_does_not_truncate_the_log_of_a_rank(site):
 @with_agent
 async def test_handoffs_leak_no_process_or_descriptor(site):
     def count_resources():
-        [keeper_pid] = list_children(site.process.pid)
+        [keeper_pid] = list_keepers(site)
         [supervisor_pid] = list_children(keeper_pid)
         paths = (f"{site.process.pid}/fd", f"{supervisor_pid}/fd", f"{supervisor_pid}/task")
         return len(list_children(supervisor_pid)), *(len(os.listdir(f"/proc/{each}")) for each in paths)

@@ -524,6 +524,19 @@ def test_revoke_does_not_wait_for_the_log_and_reports_that_it_is_pending():
     assert (report.state, report.exit_code, "in progress" in report.output_error) == ("clean", 3, True)
 
 
+def test_log_that_was_reported_as_pending_keeps_its_result_for_the_next_leader():
+    driver = Driver([RANK_GRANT, True])
+    driver.fence.begin_log_sync(0.0)
+    for event in (Outcome(RANK_ATTEMPT_ID, 5, "exited", 0, 1.0), 1.0, TIMER):
+        driver.apply_event(event)
+    assert driver.select_effects(SendReport)[0].report.pending_exit is not None
+    driver.fence.handle_log_sync(5, "", 1.0)
+    for event in (REVOKE, EMPTY, replace(RANK_GRANT, epoch=7), Probe()):
+        driver.apply_event(event)
+    report = driver.select_effects(SendReport)[0].report
+    assert (report.epoch, report.revoked_logs) == (7, (RevokedLog(5, False, ""),))
+
+
 def test_result_of_a_revoked_log_is_reported_under_the_next_grant():
     driver = Driver([RANK_GRANT, True])
     driver.fence.begin_log_sync(99.0)

@@ -1,14 +1,22 @@
 """When the kernel timer of a pilot's node fires."""
 
+import asyncio
 import math
+import signal
+import sys
 
 import pytest
 from msgspec.structs import replace
 
 from nodelease.agent.effects import CheckLeasePermit, CloseContainment, SetKillTimer, SignalProcesses
 from nodelease.agent.fence import Fence
+from nodelease.agent.keeper import loan_memory
+from nodelease.agent.teardown.memory import MemoryTable
 from nodelease.config import Timeouts
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import NodeDescription, Revoke
+from tests.agent.harness import open_patched_site, stop_process, wait_until
+from tests.agent.test_containment import DAEMON, is_alive
 from tests.agent.test_fence import ATTACH, GRANT, LAUNCH, LOAN, LONG_REVOKE, RANK_GRANT, TIMER, Driver
 
 PERMITTING_ATTACH = replace(ATTACH, lease_timeouts=Timeouts().lease_timeouts)
@@ -25,7 +33,7 @@ def run_fence(grant, *, teardown_s=0.0):
     return [effect.kill_at_s for effect in effects if isinstance(effect, SetKillTimer)][-1]
 
 
-@pytest.mark.parametrize(("teardown_s", "margin_s"), [(0.0, 2.0), (0.25, 2.0), (2.0, 8.0)])
+@pytest.mark.parametrize(("teardown_s", "margin_s"), [(0.0, 2.0), (0.25, 2.0), (2.0, 10.0)])
 def test_loan_of_tasks_with_much_memory_ends_earlier(teardown_s, margin_s):
     assert run_fence(LOAN, teardown_s=teardown_s) == LOAN.end_by_s - margin_s
 
@@ -66,14 +74,65 @@ def test_node_of_a_pilot_that_revokes_no_permit_checks_none():
     assert not Driver([GRANT, ATTACH, LAUNCH, 20.0, TIMER]).select_effects(CheckLeasePermit)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a frozen agent cannot move the timer when its tasks allocate more",
-)
-def test_loan_has_time_for_memory_that_no_prediction_has_covered():
-    exit_duration_s = 4.4  # Of 24 GiB without the agent; see journal/heavy-victims.md.
-    assert run_fence(LOAN) + exit_duration_s <= LOAN.end_by_s
+def find_keeper_kill_time(monkeypatch, get_task_gib, other_gib=0):
+    """Return when the keeper of a frozen agent ends a loan until 100 s, whose kernel timer is at 98 s."""
+    now_s = 0.0
+    monkeypatch.setattr(loan_memory, "iterate_descendants", lambda pid: [pid + 1])
+    monkeypatch.setattr(loan_memory, "read_anonymous_bytes", lambda pid: get_task_gib(now_s) * 2**30)
+    monkeypatch.setattr(
+        loan_memory, "read_small_page_bytes", lambda: (get_task_gib(now_s) + other_gib) * 2**30
+    )
+    while now_s < 98 and (check_at_s := loan_memory.get_next_check_time(1, 100, now_s)) is not None:
+        now_s = check_at_s
+    return min(now_s, 98)
+
+
+@pytest.mark.parametrize("other_gib", [0, 1000])
+@pytest.mark.parametrize("allocated_at_s", [0, 50, 90, 93, 95, 97])
+def test_loan_has_time_for_memory_that_no_prediction_has_covered(monkeypatch, allocated_at_s, other_gib):
+    def get_task_gib(now_s):
+        return min(max(0, 5 * (now_s - allocated_at_s)), 24)
+
+    kill_at_s = find_keeper_kill_time(monkeypatch, get_task_gib, other_gib)
+    exit_duration_s = 4.4 * get_task_gib(kill_at_s) / 24  # Without the agent; see journal/heavy-victims.md.
+    assert 94.5 < kill_at_s <= 100 - exit_duration_s
+
+
+@pytest.mark.parametrize("task_gib", [0, 4, 8, 9, 11, 12, 22, 23, 45, 90])
+def test_running_agent_ends_a_loan_before_its_keeper_does(monkeypatch, task_gib):
+    table = MemoryTable(2**40, 0)
+    table.record_sample({1: task_gib * 2**30}, 0)
+    margin_s = LOAN.end_by_s - run_fence(LOAN, teardown_s=table.predict_teardown_ms(2**40) / 1000)
+    assert 100 - margin_s <= find_keeper_kill_time(monkeypatch, lambda _: task_gib, other_gib=1000)
+
+
+# An exit of 100 MiB needs days, and the keeper checks at its shortest interval.
+SLOW_EXIT_SCRIPT = """
+from nodelease.agent.keeper import loan_memory
+loan_memory.EXIT_BYTES_PER_S, loan_memory.SLACK_FRACTION = 100, 0
+"""
+
+
+def test_keeper_of_a_frozen_agent_kills_a_loan_that_allocates_much_memory():
+    program = "data = b'x' * 100 * 2**20; import time; time.sleep(3600)"
+
+    async def run_test():
+        async with open_patched_site(SLOW_EXIT_SCRIPT) as site:
+            end_s = read_clock_s() + 3600
+            pilot = await site.grant_to_pilot(1, is_loan=True, end_by_s=end_s, lease_until_s=end_s)
+            script = f'until [ -e stopped ]; do sleep 0.02; done; {sys.executable} -c "{program}"'
+            pilot.launch(1, DAEMON.format("task") + script)
+            await site.wait_for_files("task")
+            await stop_process(site.process.pid)
+            assert is_alive(site, "task")
+            (site.work_directory / "stopped").touch()
+            try:
+                await wait_until(lambda: not is_alive(site, "task"))
+            finally:
+                site.process.send_signal(signal.SIGCONT)
+            assert (await pilot.receive_outcome(1)).kind == "lost"
+
+    asyncio.run(run_test())
 
 
 def test_suspension_counts_against_no_walltime():

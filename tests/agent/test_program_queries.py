@@ -5,6 +5,7 @@ import os
 import pwd
 import signal
 import socket
+import threading
 
 import pytest
 
@@ -49,6 +50,19 @@ def test_one_child_answers_all_queries_and_is_replaced_after_its_death(run_with_
             await asyncio.sleep(0.01)
         start_lookup(ProgramQuery(50, USER, "true", "/", None, ""))
         assert (await get_answer()).error == ""
+
+    run_with_queries(check_queries)
+
+
+def test_sequential_queries_reuse_their_threads(run_with_queries, monkeypatch):
+    monkeypatch.setattr(program_queries, "explain_missing_program", lambda *_: str(threading.get_native_id()))
+
+    async def check_queries(start_lookup, get_answer, _):
+        thread_ids = set()
+        for query_id in range(10):
+            start_lookup(ProgramQuery(query_id, USER, "true", "/", None))
+            thread_ids.add((await get_answer()).error)
+        assert len(thread_ids) <= 2
 
     run_with_queries(check_queries)
 

@@ -1,17 +1,11 @@
 """The start and the end of a run's command on a real agent whose processes are stopped or restarted."""
 
 import asyncio
-import os
 import signal
 
 import pytest
 
-from nodelease.agent.containment.process_table import (
-    is_stopped,
-    read_proc_file,
-    read_thread_states,
-    send_signal,
-)
+from nodelease.agent.containment.process_table import read_proc_file, send_signal
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import Grant, NodeReport, RankCommand, Revoke
@@ -20,6 +14,7 @@ from tests.agent.harness import (
     list_children,
     open_patched_site,
     open_site,
+    stop_process,
     wait_until,
 )
 
@@ -124,7 +119,8 @@ linux.KillTimer.set_deadline = set_deadline
 
 PAUSED_CHECK_PROLOGUE = """
 import pathlib, sys, time
-from nodelease.agent.supervisor import spawner
+from nodelease.agent.supervisor import call_threads, spawner
+call_threads._TAKEOVER_DELAY_S = 600  # A thread that takes over from a slow start applies the deadline.
 def prepare_spawn(self, spawn, original=spawner.Spawner._prepare_spawn):
     is_in_time, path = original(self, spawn), pathlib.Path(sys.argv[1], "work/checked")
     path.touch()
@@ -135,14 +131,19 @@ spawner.Spawner._prepare_spawn = prepare_spawn
 """
 
 
+async def stop_supervisor_after_start(site, supervisor_pid):
+    """The agent sends the start, then SIGCONT, and then its first report of the grant."""
+    await site.scheduler.receive(NodeReport, epoch=1)
+    await stop_process(supervisor_pid)
+
+
 def test_init_that_is_stopped_after_its_check_starts_nothing_late():
     async def run_test():
         async with open_patched_site(PAUSED_CHECK_PROLOGUE) as site:
             [supervisor_pid] = list_supervisors(site)
             grant_command(site, "touch started", start_within_s=4)
             await site.wait_for_files("checked")
-            os.kill(supervisor_pid, signal.SIGSTOP)
-            await wait_until(lambda: is_stopped(supervisor_pid))
+            await stop_supervisor_after_start(site, supervisor_pid)
             (site.work_directory / "checked").unlink()
             await site.scheduler.receive(NodeReport, end_reason="start_missed")
             await site.revoke(2)
@@ -201,8 +202,7 @@ service.AgentService._prevent_late_start = prevent_late_start
             [supervisor_pid] = list_supervisors(site)
             grant_command(site, "exit 3", start_within_s=4)
             await site.wait_for_files("reaped")
-            os.kill(supervisor_pid, signal.SIGSTOP)
-            await wait_until(lambda: read_thread_states(supervisor_pid) == {b"T"})
+            await stop_supervisor_after_start(site, supervisor_pid)
             (site.work_directory / "stopped").touch()
             await site.wait_for_files("checked")
             (site.work_directory / "reaped").unlink()

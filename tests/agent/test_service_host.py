@@ -89,3 +89,49 @@ def test_pilot_dies_with_its_host(signal_number):
                 await wait_until(lambda: select.select([pidfd], [], [], 0)[0])
 
     asyncio.run(run_test())
+
+
+SPARE_HOST_SCRIPT = """
+import sys
+from pathlib import Path
+from nodelease.agent.service_host import ServiceHost
+from nodelease.config import load_site_config
+from nodelease.daemon import run_daemon
+directory = Path(sys.argv[1])
+program = f'''
+import os, sys, time
+from nodelease.pilot.__main__ import _wait_for_arguments
+arguments = sys.argv[1:]
+if arguments == ["--spare"]:
+    open("{directory}/spare-%d" % os.getpid(), "w").close()
+    arguments = _wait_for_arguments()
+os.write(1, " ".join(arguments).encode() + bytes([10]))  # `print` may write the line in parts.
+time.sleep(600)
+'''
+config, command = load_site_config(directory / "site.toml"), [sys.executable, "-c", program]
+run_daemon(ServiceHost(config, "h1", command, directory / "run", keeps_spare=True).serve)
+"""
+
+
+def test_pilot_takes_the_spare_process_or_starts_without_a_dead_one():
+    async def run_test():
+        async with open_site() as site:
+
+            def list_spare_pids():
+                return {int(path.name.removeprefix("spare-")) for path in site.directory.glob("spare-*")}
+
+            await site.start_daemon("-c", SPARE_HOST_SCRIPT, site.directory)
+            [first_pid] = await wait_until(list_spare_pids)
+            await run_pilots(site, [FIRST], running=[FIRST])
+            log_path = site.directory / "run" / "pilot-a.log"
+            assert await wait_until(log_path.read_text) == "--name a --incarnation 1\n"
+            assert read_pids(site) == {FIRST: first_pid}
+            [second_pid] = await wait_until(lambda: list_spare_pids() - {first_pid})
+            pidfd = open_pidfd(second_pid)
+            os.kill(second_pid, signal.SIGKILL)
+            select.select([pidfd], [], [])
+            os.close(pidfd)
+            await run_pilots(site, [SECOND], running=[FIRST, SECOND])
+            await wait_until(lambda: log_path.read_text().endswith("--name a --incarnation 2\n"))
+
+    asyncio.run(run_test())

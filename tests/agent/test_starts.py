@@ -7,13 +7,12 @@ import sys
 
 import pytest
 
-from nodelease.agent.containment.process_table import read_thread_states
 from nodelease.agent.supervisor.posix_spawn import EncodedVariables, spawn_process
 from nodelease.protocol.attempts import AttemptId, Cancel
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
-from nodelease.protocol.node import NodeReport, RankCommand, Revoke
-from tests.agent.harness import CURRENT_USER, open_patched_site, open_site, wait_until
+from nodelease.protocol.node import NodeReport, Probe, ProgramQuery, RankCommand, Revoke
+from tests.agent.harness import CURRENT_USER, open_patched_site, open_site, stop_process
 from tests.agent.test_containment import find_containment
 from tests.slow_file_system import IS_AVAILABLE, SKIP_REASON, mount_slow_file_system
 
@@ -153,6 +152,19 @@ def test_rank_needs_no_lookup_after_a_revoke_that_has_named_its_user(
             await site.scheduler.receive(NodeReport, epoch=2, exit_code=expected_exit_code)
 
     asyncio.run(run_rank())
+
+
+def test_task_needs_no_lookup_after_a_program_check_for_its_user():
+    async def run_task():
+        async with open_patched_site(LOOKUP_SCRIPT + EARLY_LOOKUP_SCRIPT.format(600)) as site:
+            site.scheduler.send(Probe(program_query=ProgramQuery(1, CURRENT_USER, "true", "/", None)))
+            await site.wait_for_files("looked_up")
+            (site.directory / "run/failed").touch()
+            pilot = await site.grant_to_pilot(1)
+            pilot.launch(1, "true")
+            assert (await pilot.receive_outcome(1)).exit_code == 0
+
+    asyncio.run(run_task())
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -362,8 +374,7 @@ def test_task_that_is_cancelled_during_a_pause_never_starts(paused_role):
             pilot.launch(1, "touch started; exec sleep 600")
             await site.wait_for_files("started")
             paused_pid = site.process.pid if paused_role == "agent" else find_containment(site)["supervisor"]
-            os.kill(paused_pid, signal.SIGSTOP)
-            await wait_until(lambda: read_thread_states(paused_pid) == {b"T"})
+            await stop_process(paused_pid)
             pilot.launch(2, ("/bin/sleep", "600"))
             pilot.launch(3, ("/bin/true",))
             pilot.send(Cancel(pilot.create_authority(), AttemptId(2, 1)))

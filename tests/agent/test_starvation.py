@@ -13,7 +13,7 @@ from nodelease.launch.leftovers import KILLED_READER_ERROR
 from nodelease.protocol.attempts import RenewLease
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.node import NodeReport
-from tests.agent.harness import list_main_processes, open_patched_site, wait_until
+from tests.agent.harness import list_main_processes, open_patched_site, stop_process, wait_until
 from tests.agent.test_containment import WAIT_FOR, find_containment
 from tests.agent.test_rank_exits import grant_command, list_supervisors
 from tests.agent.test_starts import NO_CLOSE_TIMEOUT_SCRIPT
@@ -184,8 +184,7 @@ def test_task_that_ends_before_its_start_has_returned_has_exited(exit_code):
 async def finish_task_under_paused_init(site, pilot):
     pilot.launch(1, "echo result; touch started; " + WAIT_FOR.format("finish"))
     await site.wait_for_files("started")
-    os.kill(supervisor_pid := find_containment(site)["supervisor"], signal.SIGSTOP)
-    await wait_until(lambda: ") T " in Path(f"/proc/{supervisor_pid}/stat").read_text())
+    await stop_process(supervisor_pid := find_containment(site)["supervisor"])
     (site.work_directory / "finish").touch()
     await wait_until(
         lambda: ") Z " in Path(f"/proc/{list_main_processes(supervisor_pid)[0]}/stat").read_text()
@@ -207,7 +206,7 @@ def test_paused_init_is_resumed_before_the_lease_ends():
 def test_paused_init_starts_its_command_before_the_walltime_ends():
     async def run_command():
         async with open_patched_site(RESUME_LEAD_SCRIPT.format(599)) as site:
-            os.kill(list_supervisors(site)[0], signal.SIGSTOP)
+            await stop_process(list_supervisors(site)[0])
             grant_command(site, "exit 3")  # With a walltime of 600 s.
             await site.scheduler.receive(NodeReport, exit_code=3)
 
@@ -217,7 +216,7 @@ def test_paused_init_starts_its_command_before_the_walltime_ends():
 def test_supervisor_that_was_stopped_on_an_idle_node_starts_the_next_rank():
     async def run_command():
         async with open_patched_site("") as site:
-            os.kill(list_supervisors(site)[0], signal.SIGSTOP)
+            await stop_process(list_supervisors(site)[0])
             grant_command(site, "exit 3")
             await site.scheduler.receive(NodeReport, exit_code=3)
 

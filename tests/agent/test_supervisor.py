@@ -11,6 +11,7 @@ import pytest
 
 from nodelease import linux
 from nodelease.agent.containment.process_table import has_ended, is_stopped
+from nodelease.agent.teardown.kernel import PTRACE_SEIZE, call_ptrace
 from nodelease.linux import get_status_field, list_thread_ids, read_proc_file
 from nodelease.protocol.attempts import OwnershipEnded
 from nodelease.protocol.clock import read_clock_s
@@ -20,6 +21,7 @@ from tests.agent.harness import (
     AGENT_SCRIPT,
     list_children,
     list_inits,
+    list_keepers,
     open_patched_site,
     open_site,
     wait_until,
@@ -233,7 +235,7 @@ def test_grant_moves_to_a_new_supervisor_if_the_former_timer_fires_before_it_is_
             pilot = await site.grant_to_pilot(1)
             pilot.launch(1, "echo started >> starts")
             await site.wait_for_files("blocked")
-            os.kill(list_children(site.process.pid)[0], signal.SIGKILL)
+            os.kill(list_keepers(site)[0], signal.SIGKILL)
             assert (await pilot.receive_outcome(1)).exit_code == 0
             assert (site.work_directory / "starts").read_text() == "started\n"
 
@@ -254,6 +256,38 @@ async def test_killed_init_of_the_spare_is_replaced_and_ends_no_task(site):
     await site.revoke(2)
     await run_script(await site.grant_to_pilot(3), 2, "true")
     assert list_supervisors(site) == [supervisor_pid]
+
+
+@requires_root
+def test_supervisor_that_dies_under_a_debugger_delays_no_handoff_and_is_reaped_later():
+    async def run_test():
+        async with open_patched_site("") as site:
+            await run_script(await site.grant_to_pilot(1), 1, "true")
+            [supervisor_pid] = list_supervisors(site)
+            call_ptrace(PTRACE_SEIZE, supervisor_pid)
+            os.kill(supervisor_pid, signal.SIGKILL)
+            try:
+                await site.scheduler.receive(NodeReport, end_reason="containment_lost")
+                await site.revoke(2)
+                await run_script(await site.grant_to_pilot(3), 2, "true")
+            finally:
+                os.waitpid(supervisor_pid, 0)  # Until then, the agent cannot reap it.
+            await wait_until(lambda: supervisor_pid not in list_children(site.process.pid))
+
+    asyncio.run(run_test())
+
+
+def test_close_creates_the_spare_that_a_short_grant_has_not_waited_for():
+    async def run_test():
+        prologue = NO_DEFERRAL_TIMEOUT_SCRIPT + "deadlines.COMMAND_START_DELAY_S = 600\n"
+        async with open_patched_site(prologue) as site:
+            await run_script(await site.grant_to_pilot(1), 1, "true")
+            [supervisor_pid] = list_supervisors(site)
+            [init_pid] = list_inits(supervisor_pid)
+            await site.revoke(2)
+            await wait_until(lambda: set(list_inits(supervisor_pid)) - {init_pid})
+
+    asyncio.run(run_test())
 
 
 def test_blocked_creation_of_the_spare_delays_only_starts():
@@ -449,7 +483,7 @@ os.register_at_fork(after_in_child=stall_supervisor)
             (site.work_directory / "block").touch()
             os.kill(list_supervisors(site)[0], signal.SIGKILL)
             await site.wait_for_files("blocked")
-            [keeper_pid] = list_children(site.process.pid)
+            [keeper_pid] = list_keepers(site)
             [supervisor_pid] = list_children(keeper_pid)
             if is_keeper_killed:
                 os.kill(keeper_pid, signal.SIGKILL)

@@ -21,6 +21,7 @@ from nodelease.client.transport import get_address
 from nodelease.config import SchedulerReplica
 from nodelease.protocol.resources import PilotSpec
 from nodelease.scheduler.api import dashboard_routes
+from nodelease.scheduler.api.forwarding import SourceSigner
 from nodelease.verify.waiting import start_thread, wait_until
 from tests.mock_api import ADMIN_TOKEN
 
@@ -134,7 +135,9 @@ def test_long_polls_of_one_user_leave_the_gateway_of_the_dashboard_to_others(
             mock_api._config, scheduler=[SchedulerReplica("mock", "127.0.0.1:1", get_address(leader))]
         )
         backend = SimpleNamespace(find_leader=AsyncMock(return_value=get_address(leader)))
-        return dashboard_routes.DashboardRoutes(config, backend, Authenticator(config, mock_api.store))
+        return dashboard_routes.DashboardRoutes(
+            config, backend, Authenticator(config, mock_api.store), SourceSigner(mock_api.store)
+        )
 
     monkeypatch.setattr(dashboard_routes, "FORWARD_TIMEOUT_S", 600)
     blocked_requests = []

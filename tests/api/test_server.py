@@ -13,6 +13,7 @@ from nodelease import ForbiddenError, InvalidInputError, NotFoundError, Unauthen
 from nodelease.api import authentication, endpoints
 from nodelease.api.endpoints import MAX_BODY_BYTES, Endpoint, Wait, create_response, get_principal
 from nodelease.protocol.resources import PilotSpec, Principal
+from nodelease.protocol.tokens import hash_token
 from tests.mock_api import ADMIN_TOKEN
 
 
@@ -52,6 +53,10 @@ def test_handler_gets_principal_body_and_query(post):
         "urgent_node_quota": None,
         "has_default_quota": False,
         "expiry_time": None,
+        "is_login": False,
+        "groups": [],
+        "token_id": hash_token(ADMIN_TOKEN)[:16],
+        "source_address": "127.0.0.1",
     }
     assert post("/echo?wait=1.5", b'{"name": "a", "nodes": 3}') == (200, [principal, 3, 1.5])
 

@@ -26,9 +26,9 @@ def cluster(start_module_cluster):
 
 @pytest.fixture
 def sent_paths(monkeypatch):
-    async def record_request(pool, address, method, target, body):
+    async def record_request(pool, headers, address, method, target, body):
         paths.append(target.partition("?")[0])
-        return await send_request(pool, address, method, target, body)
+        return await send_request(pool, headers, address, method, target, body)
 
     paths, send_request = [], async_transport._send_request
     monkeypatch.setattr(async_transport, "_send_request", record_request)

@@ -1,8 +1,10 @@
 """The benchmarks for one machine, at a tiny size. Each must print its figures, whose values do not matter."""
 
 import json
+import os
 import re
 import subprocess
+import tempfile
 
 import pytest
 
@@ -18,6 +20,7 @@ from tests.launch.support import ENVIRONMENT
 
 CLUSTER = "--nodes 10 --slots 2 --pilots 3 --request-nodes 3"
 SLURM = "--nodes 4 --request-nodes 2"
+SLURM_FAULTS = "slurm_faults.py --shared-directory all --local-directory own --fault-count 5 local"
 HEAVY = "--nodes 2 --slots 2 --request-nodes 2 --node-memory-mb 32 --count 2"
 DISTRIBUTION = "p50 # s, max # s of #"
 
@@ -48,6 +51,9 @@ CASES = [
         "slow", 2, f"storm.py {CLUSTER} --count 5 --task-duration 2 --node-cpu-time",
         GATE, "waste, mean of all requests: # of random nodes", "one handoff cycle: # ms (agent #",
         "start latency: p50 # s, max # s of 5",
+    ),
+    create_case(
+        "slow", 2, f"urgent_pilot.py {CLUSTER} --count 2 --pause 0", GATE, "task on every node: p50 # s",
     ),
     create_case(
         "slow", 2, "throughput.py --nodes 2 --slots 2 --tasks 50 --task-duration 0.01",
@@ -94,6 +100,10 @@ CASES = [
     create_case(
         "release", 2, "functions.py --nodes 1 --slots 2 --calls 10 --repeats 1",
         "nodelease: 10 calls in # s", "dask: 10 calls in # s",
+    ),
+    create_case(
+        "release", 2, "warm_workers.py --nodes 1 --slots 2 --calls 2 --scans 2 --initializer 0",
+        "warm first result: p50 # s", "command line, last result: p50 # s",
     ),
     create_case(  # HyperQueue is no development dependency.
         "release", 2, "peers.py --systems nodelease parsl dask --layouts 1x2 --tasks 20 --repeats 1",
@@ -147,16 +157,29 @@ CASES = [
         "release", 4, f"slurm_transfer.py {SLURM} --slots 2 --pilots 2 --count 1 --pause 0",
         GATE, f"through the bridge: {DISTRIBUTION}",
     ),
-    create_case(
-        "release", 4, "slurm_faults.py --shared-directory all --local-directory own --fault-count 5 local",
-        GATE, "kill n3 at # s", "reserved command: *granted, succeeded", "script: *granted, succeeded",
-    ),
 ]  # fmt: skip
 
 
 @pytest.mark.parametrize(("command_line", "templates"), CASES)
 def test_benchmark_prints_its_figures(tmp_path, command_line, templates):
     assert_figures(run_benchmark(command_line, tmp_path), *templates)
+
+
+@pytest.mark.release
+@pytest.mark.cores(4)
+def test_slurm_faults_passes_the_gate():
+    with tempfile.TemporaryDirectory() as directory:
+        os.chmod(directory, 0o755)  # munged rejects a socket below `tmp_path`, whose mode is 0o700.
+        output = run_benchmark(SLURM_FAULTS, directory)
+    templates = ("reserved command: *granted, succeeded", "script: *granted, succeeded")
+    assert_figures(output, GATE, "kill n3 at # s", *templates)
+
+
+@pytest.mark.release
+def test_slurm_faults_prints_why_munged_has_exited(tmp_path, capfd):
+    with start_benchmark(SLURM_FAULTS, tmp_path) as process:
+        assert process.wait(TIMEOUT_S) == 1
+    assert "Socket is inaccessible" in capfd.readouterr().err
 
 
 @pytest.mark.slow
@@ -186,7 +209,7 @@ def test_size_targets_exits_with_0_only_if_each_is_met(tmp_path):
     sizes = "--nodes 200 --pilots 2 --jobs 4 --slots 1 --job-duration 2 --agent-processes 2"
     with start_benchmark(f"size_targets.py {sizes} --rates 5 --duration 2 --count 2", tmp_path) as process:
         output, _ = process.communicate(timeout=TIMEOUT_S)
-    titles = ("20 nodes", "5 requests a second", "failover", "every node")
+    titles = ("20 nodes", "5 requests a second", "failover", "every node", "restart")
     assert_figures(output, GATE, "senders # s, agents # s", *(f": {title}: p50 #, p99 #" for title in titles))
     assert process.returncode == ("MISSED" in output)
 
@@ -195,8 +218,11 @@ def test_size_targets_exits_with_0_only_if_each_is_met(tmp_path):
 def test_trace_replay_prints_the_mean_of_its_seeds(tmp_path):
     lines = [f"{id} {600 * id} 0 1800 500 -1 -1 500 3600 -1 1 1 1 1 1 1 -1 -1\n" for id in range(1, 21)]
     (tmp_path / "trace.swf").write_text("".join(lines))
-    output = run_benchmark("trace_replay.py trace.swf --nodes 1500 --seeds 1 --used-percent 50", tmp_path)
-    assert_figures(output, "| mean |" + " # |" * 8)
+    output = run_benchmark(
+        "trace_replay.py trace.swf --nodes 1500 --seeds 1 --used-percent 50 --preemptible-percent 50",
+        tmp_path,
+    )
+    assert_figures(output, "| mean |" + " # |" * 10)
 
 
 @pytest.mark.release

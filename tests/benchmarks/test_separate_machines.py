@@ -90,6 +90,17 @@ def test_storm_runs_on_a_node_host(start_site, tmp_path):
     assert_figures(output, GATE, "until committed: p50 # s", "start latency: p50 # s")
 
 
+def test_site_passes_the_gate_through_its_three_failures(start_site, tmp_path):
+    cluster, options = start_site(12, 0, "--static")
+    service_host = next(each for each in cluster.list_processes() if each.name.startswith("service"))
+    output = run_benchmark(
+        f"site_failures.py {options} --service-directory {service_host.data_directory} --nodes 12 --pilots 4 "
+        "--request-nodes 2 --count 2 --race-count 3 --pause-duration 12 --fault-duration 1",
+        tmp_path,
+    )
+    assert_figures(output, GATE, "paused pilots: granted 1 of 1", "offer race: start p50 # s")
+
+
 def test_recordings_of_a_head_and_a_compute_machine_give_a_breakdown(start_site, tmp_path):
     _, options = start_site(4, 0, "--static")
     *_, collector, _, evidence_directory = options.split()

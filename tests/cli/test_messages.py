@@ -28,7 +28,7 @@ def test_errors_of_the_sdk_the_scheduler_and_the_pilot_name_options(config_path,
         f"{URGENT} --deadline 90 --start-after 2d -- true": (
             "--start-after=2d is not less than --deadline=1m30s"
         ),
-        f"{URGENT} --deadline 90 --batch-script -- true": "--batch-script needs [pool] urgent_partition",
+        f"{URGENT} --deadline 90 --batch-script -- true": "cannot read the script true",
         f"{URGENT} --deadline 90 --id 'a b' -- true": "--id='a b' is not a valid name",
         "job submit --nodes 1 --walltime 1m --label gpu=A100 -- true": (
             "--nodes=1 exceeds the cluster's 0 nodes with the label gpu=A100"

@@ -5,6 +5,7 @@ from unittest.mock import Mock
 import pytest
 
 from nodelease.client import blocking_transport
+from nodelease.client.transport import PathTimeouts
 from nodelease.protocol.coroutines import run_synchronously
 
 
@@ -28,3 +29,13 @@ def test_failure_of_an_idle_connection_discards_the_others(monkeypatch):
         run_synchronously(transport.send_request("host:1", "GET", "/", None, math.inf))
     assert transport._exchange.call_count == 2
     assert all(connection.close.called for connection in connections)
+
+
+def test_connection_that_fails_after_its_ack_timeout_is_not_opened_again(monkeypatch):
+    monkeypatch.setattr(blocking_transport, "create_tls_context", Mock())
+    transport = blocking_transport.BlockingTransport(Mock())
+    transport._idle[os.getpid(), "host:1"].append(Mock())
+    transport._exchange = Mock(side_effect=ConnectionResetError)
+    with pytest.raises(ConnectionResetError):
+        run_synchronously(transport.send_request("host:1", "GET", "/", None, math.inf, PathTimeouts(0, 1)))
+    assert transport._exchange.call_count == 1

@@ -20,8 +20,11 @@ from nodelease import (
 )
 from nodelease.api.endpoints import create_response, read_body
 from nodelease.certificates import create_certificates
-from nodelease.client.leader_watch import WATCH_DELAYS_S
-from nodelease.client.transport import get_address
+from nodelease.client.async_transport import AsyncTransport
+from nodelease.client.blocking_transport import BlockingTransport
+from nodelease.client.config import load_client_config
+from nodelease.client.leader_watch import WATCH_DELAYS_S, LeaderWatch
+from nodelease.client.transport import PathTimeouts, get_address
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.inheritance import unpack_variables
 from nodelease.protocol.resources import (
@@ -381,6 +384,8 @@ def test_slow_burst_shares_one_clock_reading_and_one_poll_of_each_follower(
 ):
     monkeypatch.setattr("nodelease.client.cluster_clock.MAX_READING_AGE_S", 3600)
     monkeypatch.setattr("nodelease.client.leader_watch.LONG_POLL_S", 3600)
+    for name in ("async_transport", "blocking_transport"):  # After a timeout, a call watches another replica.
+        monkeypatch.setattr(f"nodelease.client.{name}.MAX_HANDSHAKE_TIMEOUT_S", 3600)
     paths = []
 
     async def serve(request):
@@ -532,3 +537,47 @@ def test_import_loads_no_heavy_module(statement, forbidden_modules):
         [sys.executable, "-c", program], capture_output=True, text=True, check=True
     ).stdout
     assert forbidden_modules.isdisjoint(modules.split())
+
+
+def test_slow_answer_does_not_lengthen_the_timeout_for_acknowledgements(mock_api, monkeypatch):
+    ack_timeouts_s, send_request = [], BlockingTransport.send_request
+
+    def record_timeout(transport, address, method, *arguments):
+        ack_timeouts_s.extend([arguments[-1].ack_timeout_s] if method == "POST" else [])
+        return send_request(transport, address, method, *arguments)
+
+    async def answer_slowly(request):
+        is_first = len(ack_timeouts_s) == 1
+        await asyncio.sleep(is_first * (float(request.query["wait"]) + 0.5))
+        spec = await read_body(request, UrgentSpec)
+        return create_response(create_answer(spec, "pending" if is_first else "granted"))
+
+    monkeypatch.setattr(BlockingTransport, "send_request", record_timeout)
+    monkeypatch.setattr("nodelease.client.runs.RESPONSE_TIMEOUT_FRACTION", 0)
+    routes = web.get("/v1/clock", read_slow_clock), web.post("/v1/urgent", answer_slowly)
+    client = mock_api.create_client(mock_api.start_server(*routes))
+    assert client.request_urgent(["true"], nodes=1, deadline_s=60, walltime_s=1).status == "granted"
+    assert ack_timeouts_s == [ack_timeouts_s[0]] * 2
+
+
+def test_nothing_is_opened_or_closed_between_the_last_moments_and_the_answer(mock_api):
+    transport, events = AsyncTransport(load_client_config(mock_api.write_config("https://a:1"))), []
+
+    async def stay_silent(address, method, target, body, deadline_s, path_timeouts=None):
+        events.append(f"open {address}")
+        try:
+            await asyncio.sleep(deadline_s - read_clock_s() + 3600 * (deadline_s > call_deadline_s))
+            raise TimeoutError
+        finally:
+            events.append(f"close {address}")
+
+    async def list_events_until_the_answer():
+        with pytest.raises(TimeoutError):
+            await LeaderWatch(transport, ["a", "b"]).send_request(
+                "a", "GET", "/", None, call_deadline_s, PathTimeouts(1, 1), 0.0
+            )
+        await asyncio.sleep(0)
+        return set(events)
+
+    transport.send_request, call_deadline_s = stay_silent, read_clock_s() + 0.24
+    assert asyncio.run(list_events_until_the_answer()) <= {"open a"}

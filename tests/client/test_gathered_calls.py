@@ -20,14 +20,15 @@ def test_gathered_calls_have_a_bounded_number_of_requests_in_flight(mock_api, mo
 
     async def count_requests(*arguments, send_request=AsyncTransport.send_request):
         nonlocal active_count, peak_count
-        active_count += 1
+        is_call = arguments[3].startswith("/v1/pilots")  # Slow calls also share one poll of /v1/leader.
+        active_count += is_call
         peak_count = max(peak_count, active_count)
         try:
             return await send_request(*arguments)
         finally:
-            active_count -= 1
+            active_count -= is_call
 
     monkeypatch.setattr(AsyncTransport, "send_request", count_requests)
     config_path = mock_api.write_config(mock_api.start_server(web.get("/v1/pilots", list_pilots)))
     assert asyncio.run(gather_calls()) == [[]] * 5 * MAX_CONCURRENT_CALLS
-    assert peak_count <= MAX_CONCURRENT_CALLS
+    assert 0 < peak_count <= MAX_CONCURRENT_CALLS

@@ -144,3 +144,62 @@ def reboot_schedulers_with_wall_clock_error(error_s):
     ClusterClock.__init__ = lambda self: initialize(
         self, f"boot-{os.getpid()}", read_unix_time_s=lambda: time.time() + error_s
     )
+
+
+def advance_cluster_time_in_elections(advance_s):
+    from nodelease.scheduler.service.cluster_time import ClusterClock
+
+    start_term = ClusterClock.start_term
+
+    def start_term_ahead(self, leadership):
+        start_term(self, leadership)
+        self.offset_s += advance_s
+
+    ClusterClock.start_term = start_term_ahead
+
+
+def release_another_node():
+    """Bug: `urgent release --node` takes a node of the pilot that it does not name."""
+    from nodelease.scheduler.owners import urgent_pilots
+
+    release_nodes = urgent_pilots.release_nodes
+    urgent_pilots.release_nodes = lambda ledger, run, pilot, nodes: release_nodes(
+        ledger, run, pilot, [node for node in run.nodes.values() if node not in nodes][:1]
+    )
+
+
+def name_foreign_node_in_grant():
+    """Bug: the grant of an urgent pilot's start names a node that the pilot does not get."""
+    from nodelease.scheduler.owners import urgent_pilots
+
+    commit_request = urgent_pilots.commit_request
+
+    def commit_with_foreign_node(ledger, run, pilot, nodes, epoch):
+        commit_request(ledger, run, pilot, nodes, epoch)
+        if run.record.spec.id == "start0":
+            run.record.nodes[-1] = next(name for name in ledger.nodes if name not in run.nodes)
+
+    urgent_pilots.commit_request = commit_with_foreign_node
+
+
+def preempt_jobs_first_and_without_notice():
+    """Bug: a request takes preemptible jobs before any pilot's node, and kills them at once."""
+    from nodelease.scheduler import reconcile
+    from nodelease.scheduler.planning.selection import NodeSelector
+
+    take_jobs, preempt_job = NodeSelector._take_jobs, reconcile.preempt_job
+    NodeSelector._take_jobs = lambda self, victims, _: take_jobs(self, type(victims)(0.0), [])
+    reconcile.preempt_job = lambda ledger, job, request, _: preempt_job(ledger, job, request, ledger.now_s)
+
+
+def end_preempted_jobs():
+    """Bug: a preempted job does not return to the queue."""
+    from nodelease.scheduler import reconcile
+
+    preempt_job = reconcile.preempt_job
+
+    def preempt_without_restart(ledger, job, request, kill_time_s):
+        preempt_job(ledger, job, request, kill_time_s)
+        job.record.preempting_owner = None
+
+    reconcile.preempt_job = preempt_without_restart

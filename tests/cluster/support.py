@@ -48,8 +48,12 @@ def wait_for_ranks(workload, call):
 @contextlib.contextmanager
 def inject_fault(cluster, processes, signal_number):
     """Send SIGKILL or SIGSTOP; afterwards resume `processes`, or restart all of them but pilots."""
-    assert processes
-    pidfds = [open_pidfd(process.pid) for process in processes]
+    pidfds = []
+    for process in processes:
+        # The listing can include a pilot that is being replaced, which exits by itself.
+        with contextlib.suppress(*[ProcessLookupError] * (process.role == "pilot")):
+            pidfds.append(open_pidfd(process.pid))
+    assert pidfds
     try:
         for pidfd in pidfds:
             signal_pidfd(pidfd, signal_number)

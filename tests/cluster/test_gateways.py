@@ -57,8 +57,11 @@ def count_connections(process, address):
     local_address = f"{socket.inet_aton(host)[::-1].hex()}:{port:04x}".upper()
     rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
     sockets = {f"socket:[{row[9]}]" for row in rows if (row[1], row[3]) == (local_address, "01")}
-    paths = Path(f"/proc/{process.pid}/fd").iterdir()
-    return len(sockets & {Path(os.path.realpath(path)).name for path in paths})
+    targets = set()
+    for path in Path(f"/proc/{process.pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # The process has just closed it.
+            targets.add(os.readlink(path))
+    return len(sockets & targets)
 
 
 def find_busiest_gateway(cluster, replica):

@@ -137,3 +137,12 @@ def test_results_without_an_archive_do_not_block_another_user(start_cluster):
         while queued_count := purge_and_count():
             wait_until(lambda: purge_and_count() < queued_count, 120, "a start after the purge")
             time.sleep(1)  # Each purge writes a snapshot, which takes the tasks' CPU time.
+
+
+def test_one_large_submission_does_not_block_another_user(start_cluster):
+    with open_clients(start_cluster(2, 1), has_archive=False) as (admin, create_client):
+        admin.start_pilot("p", 1)
+        commands = [["true", os.urandom(50_000).hex()] for _ in range(200)]  # 70% of the quota.
+        assert "store_quota_mb" in get_refusal(admin.submit_tasks, "p", commands, working_directory="/")
+        with create_client("nobody") as second:
+            assert second.submit_job(["true"], **JOB_OPTIONS).id

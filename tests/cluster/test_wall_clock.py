@@ -55,6 +55,24 @@ def test_open_request_is_refused_if_no_daemon_knows_the_downtime(start_cluster, 
     assert (answer.status, answer.nodes) == ("refused", []) and "no two clocks agree" in answer.reason
 
 
+def test_failover_that_advances_cluster_time_moves_no_event(start_cluster, patch_daemons):
+    cluster = start_cluster(1, 1, replicas=1)
+    with Client(cluster.client_config_path) as client:
+        assert client.request_urgent(["true"], **REQUEST).status == "granted"
+        expected_times = [event.time for event in client.list_events(after=0)]
+        schedulers = [process for process in cluster.list_processes() if process.role == "scheduler"]
+        patch_daemons(
+            "import sys",
+            "if any(argument.startswith('scheduler') for argument in sys.orig_argv):",
+            "    advance_cluster_time_in_elections(0.6)",
+        )
+        with inject_fault(cluster, schedulers, signal.SIGKILL):
+            pass
+        assert client.request_urgent(["true"], **REQUEST).status == "granted"
+        times = [event.time for event in client.list_events(after=0)]
+    assert times[: len(expected_times)] == pytest.approx(expected_times, abs=0.2, rel=0)
+
+
 def test_doctor_warns_of_an_offset_above_half_a_second(start_cluster, monkeypatch):
     config = load_site_config(start_cluster(1, 1, replicas=1).site_config_path)
     for offset_s, expected_status in ((0.0, "ok"), (0.4, "ok"), (1.6, "warning"), (-1.6, "warning")):

@@ -7,6 +7,8 @@ from urllib.parse import parse_qs, unquote, urlsplit
 import msgspec
 
 from nodelease.protocol.resources import Overview, Pilot, PilotSpec, Principal, Status
+from nodelease.scheduler.api.dashboard_routes import END_OFFSET_HEADER
+from nodelease.scheduler.api.output_tail import MAX_TAIL_BYTES
 
 MOCK_ORIGIN = "https://scheduler.test"
 MOCK_TOKEN = "secret"
@@ -101,8 +103,12 @@ class MockScheduler:
                 body=msgspec.json.encode(overview), content_type="application/json", headers=self.headers
             )
         elif isinstance(value := self.resources.get(unquote(url.path).removeprefix("/dashboard/v1/")), bytes):
-            self.read_offsets.append(offset := int(parse_qs(url.query).get("offset", [0])[0]))
-            route.fulfill(body=value[offset : offset + 2**20], content_type="application/octet-stream")
+            self.read_offsets.append(offset := int(parse_qs(url.query)["tail_after"][0]))
+            route.fulfill(
+                body=value[offset:][-MAX_TAIL_BYTES:],
+                content_type="application/octet-stream",
+                headers={END_OFFSET_HEADER: str(len(value))},
+            )
         elif value is not None:
             route.fulfill(body=msgspec.json.encode(value), content_type="application/json")
         else:

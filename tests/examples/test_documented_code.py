@@ -35,6 +35,7 @@ def test_command_lines_have_known_options_and_every_required_one():
     assert len(lines) > 40
     for line in lines:
         noun, *arguments = shlex.split(re.sub(r"\$\w+", "1", line), comments=True)
+        arguments = [argument for argument in arguments if argument != "--json"]  # Every command takes it.
         COMMAND_LINE.set([noun, *arguments])
         verbs = groups[noun].commands
         if arguments and arguments[0] in verbs:

@@ -7,6 +7,7 @@ from tests.documentation import ROOT
 from tests.reproductions.catalog import list_open_bugs, list_scripts
 
 REPRODUCTION_RUNNER = "tests/reproductions/test_reproductions.py"  # It marks the scripts of open_bugs.txt.
+TEST_LINK_PATTERN = r"\[Test\]\(\.\./(\S+\.py)\)"
 
 
 def has_xfail(path):
@@ -16,8 +17,14 @@ def has_xfail(path):
 
 
 def test_known_issues_link_exactly_the_files_with_an_expected_failure():
-    linked_paths = set(re.findall(r"\[Test\]\(\.\./(\S+\.py)\)", (ROOT / "docs/known-issues.md").read_text()))
+    linked_paths = set(re.findall(TEST_LINK_PATTERN, (ROOT / "docs/known-issues.md").read_text()))
     marked_paths = {str(path.relative_to(ROOT)) for path in ROOT.glob("tests/**/*.py") if has_xfail(path)}
     script_paths = {f"tests/reproductions/{name}.py" for name in list_open_bugs()}
     assert linked_paths == (marked_paths - {REPRODUCTION_RUNNER}) | script_paths
     assert set(list_open_bugs()) <= set(list_scripts())
+
+
+def test_every_known_issue_links_its_test():
+    issues = (ROOT / "docs/known-issues.md").read_text().split("\n- ")[1:]
+    assert issues
+    assert [issue for issue in issues if not re.search(TEST_LINK_PATTERN, issue.split("\n\n")[0])] == []

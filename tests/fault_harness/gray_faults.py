@@ -2,25 +2,30 @@
 
 import asyncio
 import contextlib
+import os
 import signal
 import subprocess
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
+import grpc
 from aetcd import rpc
 from msgspec.structs import replace
 
 from nodelease.config import load_site_config
+from nodelease.linux import open_pidfd, signal_pidfd
 from nodelease.store.client import StoreClient
 from nodelease.store.status import get_store_status
 from nodelease.verify.waiting import start_thread, wait_until
 from tests.cluster.support import inject_fault
 from tests.cluster.test_api_processes import list_api_processes
-from tests.fault_harness.faults import RECOVERY_TIMEOUT_S, create_fault, list_children
+from tests.fault_harness.faults import RECOVERY_TIMEOUT_S, create_fault, list_children, read_process_file
 from tests.fault_harness.network import CLIENT_HOST
 
 RACK_FRACTION = 0.2
+TRANSFER_TIMEOUT_S = 3.0
 # `target` is the set of the faulty machines, and `port` the schedulers' HTTP port.
 FIREWALL_RULES = {
     "rejected_port": "ip daddr {target} tcp dport {port} reject",
@@ -74,19 +79,14 @@ def create_gray_fault(cluster, processes, kind, *, store_file_system, program_fi
         return slow_down_raft_leader(cluster, store_file_system, SYNC_DELAYS_S[kind])
     if kind in DUTY_CYCLES_S:
         if kind == "starve":
-            children = list_children(processes)
-            processes = [
-                *processes,
-                *children,
-                *(list_children(children) if processes[0].role == "agent" else []),
-            ]
-        base_kind = "stop" if kind == "starve" else "isolate"
-        return _repeat_fault(cluster, processes, base_kind, *DUTY_CYCLES_S[kind])
+            return _starve_processes(processes)
+        return _repeat_fault(partial(create_fault, cluster, processes, "isolate"), *DUTY_CYCLES_S[kind])
     if role == "mount":
         return _break_mount(processes, program_file_system, is_hung=action == "hung")
-    if role in ("api_process", "keeper", "supervisor"):
+    if role in ("api_process", "gateway", "keeper", "supervisor"):
         list_targets = {
             "api_process": lambda: list_api_processes(processes[0]),
+            "gateway": lambda: [p for p in list_children(processes) if _is_gateway(p)][:1],
             "keeper": lambda: list_children(processes),
             "supervisor": lambda: list_children(list_children(processes)),
         }[role]
@@ -95,6 +95,10 @@ def create_gray_fault(cluster, processes, kind, *, store_file_system, program_fi
     if kind in FIREWALL_RULES and kind != "cut_from_nodes":
         return create_firewall_fault(cluster, [process.name for process in processes], kind)
     return create_fault(cluster, processes, kind)
+
+
+def _is_gateway(process):
+    return b"gateways" in read_process_file(process, "cmdline")
 
 
 def create_firewall_fault(cluster, names, kind):
@@ -116,13 +120,39 @@ def create_firewall_fault(cluster, names, kind):
 
 
 @contextlib.contextmanager
-def _repeat_fault(cluster, processes, kind, fault_s, rest_s):
+def _starve_processes(processes):
+    """Each is identified by a pidfd, because a child can exit meanwhile, and its pid be reused."""
+    children = list_children(processes)
+    grandchildren = list_children(children) if processes[0].role == "agent" else []
+
+    def send_signals(signal_number):
+        for pidfd in pidfds:
+            with contextlib.suppress(ProcessLookupError):
+                signal_pidfd(pidfd, signal_number)
+
+    @contextlib.contextmanager
+    def stop_processes():
+        send_signals(signal.SIGSTOP)
+        yield
+        send_signals(signal.SIGCONT)
+
+    with contextlib.ExitStack() as stack:
+        pidfds = []
+        for process in (*processes, *children, *grandchildren):
+            with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+                pidfds.append(open_pidfd(process.pid))
+                stack.callback(os.close, pidfds[-1])
+        with _repeat_fault(stop_processes, *DUTY_CYCLES_S["starve"]):
+            yield
+
+
+@contextlib.contextmanager
+def _repeat_fault(create_period, fault_s, rest_s):
     is_repaired = threading.Event()
 
     def run_periods():
         while not is_repaired.wait(rest_s):
-            running = [process for process in processes if Path(f"/proc/{process.pid}").exists()]
-            with contextlib.suppress(ProcessLookupError), create_fault(cluster, running, kind):
+            with create_period():
                 time.sleep(fault_s)
 
     thread = start_thread(run_periods)
@@ -149,11 +179,22 @@ def _break_mount(agents, file_system, is_hung):
 
 
 async def make_first_member_lead(config):
+    """A transfer to a member that has just restarted can stay without an answer, so it is repeated."""
     async with StoreClient(config, "store1") as client:
-        statuses = [await channel.get_status(RECOVERY_TIMEOUT_S) for channel in client.channels]
-        index = next(index for index, s in enumerate(statuses) if s.leader == s.header.member_id)
-        request = rpc.MoveLeaderRequest(targetID=statuses[0].header.member_id)
-        await client.channels[index].maintenance.MoveLeader(request, timeout=RECOVERY_TIMEOUT_S)
+        async with asyncio.timeout(RECOVERY_TIMEOUT_S):
+            while True:
+                statuses = [await channel.get_status(RECOVERY_TIMEOUT_S) for channel in client.channels]
+                if any(status is None for status in statuses):  # A member is still starting.
+                    await asyncio.sleep(0.05)
+                    continue
+                if statuses[0].leader == (first_id := statuses[0].header.member_id):
+                    return
+                for channel, status in zip(client.channels, statuses, strict=True):
+                    if status.leader == status.header.member_id:
+                        with contextlib.suppress(grpc.RpcError):
+                            request = rpc.MoveLeaderRequest(targetID=first_id)
+                            await channel.maintenance.MoveLeader(request, timeout=TRANSFER_TIMEOUT_S)
+                await asyncio.sleep(0.05)
 
 
 def list_member_states(cluster):

@@ -9,12 +9,14 @@ from dataclasses import dataclass
 from functools import partial
 
 from nodelease.protocol.clock import read_clock_s
-from nodelease.verify.history import PilotOutage
+from nodelease.verify.history import Interruption, PilotOutage
 from nodelease.verify.metrics import compute_percentile
 from nodelease.verify.waiting import start_thread
 from nodelease.verify.workload import compute_pilot_sizes
 from tests.cluster.test_faults import wait_for_store_members
 from tests.fault_harness.faults import RECOVERY_TIMEOUT_S, create_fault, select_processes
+
+NODE_OUTAGE_KINDS = ("kill", "stop", "isolate", "drop_inbound", "drop_outbound", "reset_connections")
 
 
 @dataclass
@@ -85,6 +87,9 @@ def _inject_fault(cluster, workload, sequence, fault, generator, periods):
     names, start_s = [process.name for process in processes], read_clock_s()
     outage = PilotOutage(list_affected_pilots(cluster, target, kind, processes), start_s)
     history.pilot_outages.append(outage)
+    node_outage = Interruption(frozenset(names), start_s)
+    if target == "nodes" and kind in NODE_OUTAGE_KINDS:
+        history.node_outages.append(node_outage)
     if target == "nodes" and kind in ("empty_disk", "swap_disks"):
         history.disk_losses += [(name, start_s) for name in names]
     print(f"{start_s:.2f} {target} {kind} {names} {duration_s=:.1f} {len(history.urgent_calls)} calls")
@@ -95,7 +100,7 @@ def _inject_fault(cluster, workload, sequence, fault, generator, periods):
     ):
         period.applied_s = read_clock_s()
         time.sleep(duration_s)
-    outage.end_at_s = period.end_s = read_clock_s()
+    outage.end_at_s = node_outage.end_at_s = period.end_s = read_clock_s()
 
 
 def list_affected_pilots(cluster, target, kind, processes):

@@ -95,13 +95,13 @@ def list_false_ranks(client, call, executions):
 
 
 def report_calls(workload, periods):
-    """Print the figures and each call that did not start on all nodes. Return the misses and false ranks."""
+    """Print the figures and each call that was slow or lacked a rank. Return the misses and false ranks."""
     outcomes, false_ranks = {}, []
     for call in workload.history.urgent_calls:
         executions = workload.evidence.executions_by_owner.get(call.owner, [])
         outcomes[call.id] = outcome = classify_call(call, executions, periods)
         false_ranks += list_false_ranks(workload.client, call, executions)
-        if outcome != "started":
+        if outcome != "started" or call.answered_at_s - call.sent_at_s > DEADLINE_S / 2:
             missing_nodes = sorted(set(call.nodes) - {execution.node for execution in executions})
             print(
                 f"{outcome}: {call.id} sent at {call.sent_at_s:.2f}, {len(executions)} of {call.node_count} "

@@ -44,14 +44,24 @@ QUEUED_JOB_OPTIONS = {
     "signal_number": 10,
     "notice_s": 5,
 }
-POLICY = {"history_event_count": 10, "history_record_count": 8}
+HELD_JOB_OPTIONS = {
+    "id": "held",
+    "nodes": NODE_COUNT,
+    "walltime_s": 60,
+    "after": ["any:job:waiting"],
+    "array": "1-3%2",
+    "is_preemptible": True,
+    "prefer_label": "rack",
+    "account": "tomo",
+}
+POLICY = {"history_event_count": 10, "history_record_count": 24}
 FILE_NAMES = ["site.toml", "client.toml", "cluster.json", "store.db", "expected.json", "archive", "output"]
 
 
 def read_state(client):
     """Return what must never change."""
     task_ids = [task.id for task in client.list_tasks("sample")]
-    other_pilots = {pilot.name for pilot in client.list_pilots()} & {"results", "workers"}
+    other_pilots = {pilot.name for pilot in client.list_pilots()} & {"results", "workers", "scan"}
     other_ids = sorted(
         {request.id for request in client.list_urgent()} & {"world", "broken_world", "partial"}
     )
@@ -81,6 +91,28 @@ def read_state(client):
                 if job.state == "queued"
             },
             "reservations": client.list_reservations(),
+            "accounts": client.list_accounts(),
+            "charges": [each for each in client.list_charged_allocations() if each.account],
+            "maintenance": client.list_maintenance(),
+            "revocations": client.list_certificate_revocations(),
+            "audit": [
+                (event.kind, event.owner, event.actor, event.token_id, event.source_address, event.detail)
+                for event in client.list_events(after=0, limit=1000)
+                if event.actor and event.owner != "pilot:spooled"
+            ],
+            "charged_jobs": [
+                client.get_job(job.id) for job in client.list_jobs() if job.account and "held" not in job.id
+            ],
+            "held_jobs": [
+                (job.id, job.after, job.array, job.is_preemptible, job.account)
+                for job in client.list_jobs()
+                if "held" in job.id
+            ],
+            "pilot_requests": [
+                (each.id, each.pilot, each.status, each.account, each.preempted_jobs)
+                for each in client.list_urgent()
+                if each.pilot
+            ],
         }
     )
 
@@ -112,6 +144,33 @@ def store_reservations(client):
         )
 
 
+def store_charged_runs(client, directory):
+    """An urgent pilot preempts a job, on which an array and a batch script depend."""
+    client.set_account("tomo", members="nobody,@imaging", node_hours=50_000, share=3)
+    options = {"account": "tomo", **LOCATION}
+    command = ["sh", "-c", 'test -e "$0" || sleep 600', str(directory / "preempted")]
+    client.submit_job(command, id="preempted", nodes=3, walltime_s=900, is_preemptible=True, **options)
+    (script_path := directory / "job.sh").write_text("#!/bin/sh\n#SBATCH -N 1 -t 1\nsrun true\n")
+    client.submit_job(
+        [str(script_path)], id="script", is_batch_script=True, after=["job:preempted"], **options
+    )
+    client.submit_job(
+        ["true"], id="array", nodes=1, walltime_s=60, array="1-2", after=["job:script"], **options
+    )
+    wait_until(lambda: client.get_job("preempted").state == "running", TIMEOUT_S, "the preemptible job")
+    assert client.start_urgent_pilot("scan", 2, id="scan", deadline_s=60, account="tomo").status == "granted"
+    (directory / "preempted").touch()
+    client.submit_tasks("scan", [TaskSpec(command=("true",), preempt=True, array=((1, 2, 1),))], **LOCATION)
+    client.wait_for_tasks("scan", timeout_s=TIMEOUT_S)
+    client.stop_pilot("scan")
+    assert client.wait_for_job("array", timeout_s=TIMEOUT_S).state == "succeeded"
+    assert client.get_job("preempted").preemption_count == 1
+    command = ["sh", "-c", "trap 'exit 0' USR1; sleep 600; true"]
+    warning = {"signal_number": signal.SIGUSR1, "notice_s": 5, "signal_target": "all"}
+    client.submit_job(command, id="interrupted", nodes=1, walltime_s=10, **warning, **options)
+    assert client.wait_for_job("interrupted", timeout_s=TIMEOUT_S).state == "interrupted"
+
+
 def store_records(client, directory):
     store_expired_runs(client)
     client.create_token("nobody", "urgent", urgent_node_quota=7)
@@ -129,6 +188,7 @@ def store_records(client, directory):
     for name in ("sample", "bulk"):
         client.stop_pilot(name)
         client.wait_for_pilot_end(name, timeout_s=TIMEOUT_S)
+    store_charged_runs(client, directory)
     client.submit_tasks("sample", [["echo", "cancelled"], ["echo", "queued"]], **LOCATION)
     client.cancel_tasks("sample", [6])
     client.resubmit_failed_tasks("sample")
@@ -148,7 +208,14 @@ def store_records(client, directory):
     wait_until(lambda: client.get_pilot("workers").node_count == 1, TIMEOUT_S, "the resize")
     client.submit_job(["true"], id="waiting", nodes=NODE_COUNT, walltime_s=60, **LOCATION)
     client.submit_job(["true"], **QUEUED_JOB_OPTIONS, **LOCATION)
+    client.submit_job(["true"], **HELD_JOB_OPTIONS, **LOCATION)
+    assert client.resize_urgent_pilot("workers", 1, id="firm", deadline_s=60).status == "granted"
     store_reservations(client)
+    start_time = time.time() + 30 * 86_400
+    client.create_maintenance(
+        "node0003", name="fans", start_time=start_time, duration_s="1h", reason="new fans"
+    )
+    client.revoke_certificates("retired")
 
 
 def spool_outcome(cluster, client):

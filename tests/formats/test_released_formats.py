@@ -21,7 +21,14 @@ from nodelease.protocol.errors import ExpiredError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.store import backup
 from nodelease.store.process import create_membership_flags, get_peer_urls
-from tests.formats.create_fixture import LOCATION, QUEUED_JOB_OPTIONS, SAMPLE_TASKS, TIMEOUT_S, read_state
+from tests.formats.create_fixture import (
+    HELD_JOB_OPTIONS,
+    LOCATION,
+    QUEUED_JOB_OPTIONS,
+    SAMPLE_TASKS,
+    TIMEOUT_S,
+    read_state,
+)
 
 ARCHIVE_PATHS = sorted(Path(__file__).parent.glob("*.tar.xz"))
 UPGRADE_PATHS = [path for path in ARCHIVE_PATHS if path.name >= "0.4.0"]
@@ -130,6 +137,12 @@ def test_stored_cluster_resumes(stored_directory, client, is_restored):
             client.submit_job(["true"], **QUEUED_JOB_OPTIONS | {"restarts": 1}, **LOCATION)
         with pytest.raises(ExpiredError, match="refused"):
             client.get_urgent("expired0")
+    if "accounts" in expected:  # From release 0.6.0 on.
+        assert all(expected[name] for name in ("charges", "maintenance", "revocations", "audit", "held_jobs"))
+        assert client.submit_job(["true"], **HELD_JOB_OPTIONS, **LOCATION).is_replay
+        assert client.get_job("held").state == ("failed" if is_restored else "queued")
+        assert client.get_job("interrupted").state == "interrupted"
+        assert client.get_urgent("scan").preempted_jobs == ["preempted"]
     assert client.submit_tasks("sample", SAMPLE_TASKS, key="samples", **LOCATION).is_duplicate
     with pytest.raises(ConflictError):
         client.submit_tasks("sample", SAMPLE_TASKS[1:], key="samples", **LOCATION)

@@ -59,7 +59,7 @@ def test_values_errors_and_large_payloads(cluster, tmp_path):
             with pytest.raises(TaskFailedError, match=f"exit code {exit_code}"):
                 executor.submit(os._exit, exit_code).result(TIMEOUT_S)
         with pytest.raises(TaskFailedError, match="its time limit"):
-            executor.submit_with_options({"time_limit_s": 0.2}, time.sleep, 1000).result(TIMEOUT_S)
+            executor.submit_with_options({"time_limit_s": 2}, time.sleep, 1000).result(TIMEOUT_S)
 
         data = os.urandom(5 * 2**20)
         assert executor.submit(lambda value: value[::-1], data).result(TIMEOUT_S) == data[::-1]

@@ -77,3 +77,15 @@ def test_task_replaces_only_the_idle_workers_whose_resources_it_takes(lock_resou
     with Executor("gpu", memory_mb=512) as executor:
         list(executor.map(lock_resource, "abc", [3] * 3, timeout=TIMEOUT_S))
     assert count_locked_files("abc", memory_mb=512) == 2
+
+
+def test_warm_workers_yield_only_their_gpus_and_reserved_memory(lock_resource):
+    assert count_locked_files([], slots=4) == 0
+    with Executor("gpu", memory_mb=512, preempt=True) as executor:
+        list(executor.map(lock_resource, "abc", [3] * 3, timeout=TIMEOUT_S))
+    assert count_locked_files("abc", slots=4, memory_mb=512) == 3
+    assert count_locked_files("abc", memory_mb=1500) == 1
+    with Executor("gpu", gpus=1, preempt=True) as executor:
+        executor.submit(lock_resource, "").result(TIMEOUT_S)
+    assert count_locked_files(["2"], slots=4) == 1
+    assert count_locked_files(["2"], gpus=2, memory_mb=MEMORY_MB) == 0

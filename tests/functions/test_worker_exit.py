@@ -129,7 +129,36 @@ def test_pipe_that_stays_full_fails_only_its_call(executor):
     assert executor.submit(abs, -1).result(TIMEOUT_S) == 1
 
 
-def test_daemon_thread_that_is_blocked_on_an_allowed_pipe_does_not_fail_the_call(executor):
+@pytest.mark.parametrize("stream_name", ["stdout", "stderr"])
+@pytest.mark.parametrize("is_binary", [False, True])
+def test_daemon_thread_that_prints_during_the_exit_does_not_fail_the_call(executor, stream_name, is_binary):
+    """The interpreter aborts if its exit needs the lock of a buffer, and a daemon thread holds it."""
+
+    def start_printer():
+        def print_rows():
+            is_reported.wait()
+            while True:
+                is_printing.set()
+                stream.write(row)
+
+        def close_and_start_printing(descriptor, close=os.close):
+            """The worker closes the descriptor of the result after its last flush."""
+            close(descriptor)
+            is_reported.set()
+            is_printing.wait()
+
+        stream = getattr(sys, stream_name).buffer if is_binary else getattr(sys, stream_name)
+        row = bytes(2**16) if is_binary else "x" * 2**16
+        is_reported, is_printing = threading.Event(), threading.Event()
+        threading.Thread(target=print_rows, daemon=True).start()
+        os.close = close_and_start_printing
+        return "value"
+
+    assert executor.submit(start_printer).result(TIMEOUT_S) == "value"
+
+
+@pytest.mark.parametrize("is_output_open", [False, True], ids=["broken_pipe", "full_pipe"])
+def test_daemon_thread_that_is_blocked_on_an_allowed_pipe_does_not_fail_the_call(executor, is_output_open):
     def find_first_match():
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
         child = subprocess.Popen("grep -v x | cat", shell=True, **pipes)
@@ -142,6 +171,7 @@ def test_daemon_thread_that_is_blocked_on_an_allowed_pipe_does_not_fail_the_call
             time.sleep(0.01)
         child.terminate()
         child.wait()
+        sys.child = child if is_output_open else None
         return match
 
     with Executor("functions", allowed_open_files=["pipe:*"]) as new_executor:

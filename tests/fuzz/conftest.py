@@ -7,6 +7,8 @@ import pytest
 from hypothesis import HealthCheck, settings
 from hypothesis.internal.constants_ast import Constants, constants_from_module
 
+from tests.hypothesis_settings import replace_local_constants
+
 RANDOM_FACTOR = 50
 RANDOM_MARKS = [pytest.mark.release, pytest.mark.timeout(1800)]
 PARSER_MODULES = (
@@ -32,11 +34,9 @@ def collect_parser_constants():
 @pytest.fixture(params=["fixed", pytest.param("random", marks=RANDOM_MARKS)])
 def create_settings(request, monkeypatch):
     factor = RANDOM_FACTOR if request.param == "random" else 0
+    monkeypatch.setattr("hypothesis.core.global_force_seed", None)  # It is that of `--seed`.
     if not factor:
-        # By default, Hypothesis draws constants from all imported modules, which depend on earlier tests.
-        providers = "hypothesis.internal.conjecture.providers"
-        monkeypatch.setattr(f"{providers}._get_local_constants", collect_parser_constants)
-        monkeypatch.setattr(f"{providers}.CONSTANTS_CACHE", {})
+        replace_local_constants(monkeypatch, collect_parser_constants)
 
     def create(quick_example_count):
         return settings(

@@ -69,6 +69,9 @@ def test_each_endpoint_refuses_the_roles_below_its_documented_one(site, server):
     url, operations = server
     assert len(operations) > 10
     for operation in operations:
+        if operation.path == "/v1/login":  # The only one without a token.
+            assert operation.definition.raw["security"] == []
+            continue
         role = re.search(r"Role: `(\w+)`", operation.definition.raw["description"])[1]
         target = url + re.sub(r"\{\w+\}", NAME, operation.path)
         assert site.session.request(operation.method, target).status_code == 401

@@ -14,9 +14,11 @@ from nodelease.client.specs import parse_ranges
 from nodelease.client.task_template import expand_rows
 from nodelease.client.times import parse_time
 from nodelease.config import load_site_config
+from nodelease.protocol.batch_scripts import translate_script
 from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.host_lists import expand_host_list
 from nodelease.protocol.identifiers import split_address
+from nodelease.protocol.message import Command
 from nodelease.simulation.replay.swf import read_trace
 
 SITE_TEXT = (Path(__file__).parents[2] / "deploy" / "site.toml").read_text() + (
@@ -24,6 +26,10 @@ SITE_TEXT = (Path(__file__).parents[2] / "deploy" / "site.toml").read_text() + (
 )
 CLIENT_TEXT = 'endpoints = ["https://head1:7421"]\nca_file = "~/ca.pem"\ntoken = "abc"\ntimeout_s = "1m"\n'
 TASK_TEXT = '{"command": ["echo", "1"], "array": "1-9:2", "estimate": "2m", "env": {"A": "b"}, "slots": 2}\n'
+SCRIPT_TEXT = (
+    "#!/bin/sh -e\n#SBATCH -N 2-4 -n8 --ntasks-per-node=4 -t 1-2:30 --mem=4G --gres=gpu:2 -d afterok:a\n"
+    "#SBATCH --signal=B:USR1@60 --export=A,B=1 -D 'a b' -o %j.txt\nsrun true\n"
+)
 TRACE_TEXT = (
     "; MaxNodes: 8\n1 0 5 60 4 -1 -1 4 100 -1 1 1 1 1 1 1 -1 -1\n2 9 5 60 2 -1 -1 2 90 -1 1 1 1 1 1 1 -1 -1\n"
 )
@@ -61,6 +67,10 @@ FILE_PARSERS = {
     "client": (CLIENT_TEXT, load_client_config),
     "task_file": (TASK_TEXT, read_task_file),
     "rows": ('a;"b c"\n1;"2"\n', lambda path: list(expand_rows(path, TaskSpec(command=("echo", "{a}"))))),
+    "batch_script": (
+        SCRIPT_TEXT,
+        lambda path: translate_script(path.read_bytes(), Command(("job.sh",)), {}, is_urgent=False),
+    ),
     "trace": (TRACE_TEXT, read_trace),
 }
 

@@ -15,7 +15,8 @@ import nodelease
 from nodelease import Client
 from nodelease.client.config import load_client_config
 from nodelease.store.binary import find_etcd
-from tests.launch.support import list_expected_lines, run_request, select_world_lines
+from nodelease.verify.waiting import wait_until
+from tests.launch.support import list_expected_lines, run_request, select_world_lines, start_request
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="without root, the other tests show this")
 
@@ -42,9 +43,9 @@ def client_of_nobody(request):
         argv = [find_public_python(nobody_options), "-m", "nodelease", "local"]
         options = nobody_options if request.param == "nobody" else options
         state_option = f"--state-dir={directory}/state"
-        subprocess.run(
-            [*argv, "up", "--nodes=2", "--slots=2", "--replicas=1", state_option], check=True, **options
-        )
+        container_option = '--set=container.command=["bwrap","--die-with-parent","--dev-bind","{image}","/"]'
+        up_arguments = ["up", "--nodes=2", "--slots=2", "--replicas=1", state_option, container_option]
+        subprocess.run([*argv, *up_arguments], check=True, **options)
         try:
             for path in (state := Path(directory, "state"), state / "data", *state.glob("data/node*")):
                 path.chmod(0o711)  # As the agent's unit has it, so that the user reaches the hostfile.
@@ -77,3 +78,23 @@ def test_world_runs_as_the_user(client_of_nobody, mpi, is_once):
     )
     assert request.state == "succeeded", output
     assert (select_world_lines(output), output.split().count("nobody")) == (list_expected_lines(2, 2), 4)
+
+
+def test_batch_script_runs_as_the_user(client_of_nobody, tmp_path):
+    client, directory = client_of_nobody
+    (tmp_path / "job.sh").write_text("#!/bin/sh\n#SBATCH -o %u.txt\nsrun id -un\n")
+    options = {"is_batch_script": True, "working_directory": directory, "export": "NONE"}
+    request, output = run_request(client, [tmp_path / "job.sh"], 2, **options)
+    assert request.state == "succeeded", output
+    assert (path := Path(directory, "nobody.txt")).read_text() == "nobody\n" * 2 and path.owner() == "nobody"
+
+
+@pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")
+def test_container_of_the_user_gets_its_notice(client_of_nobody):
+    client, directory = client_of_nobody
+    script = "trap 'sleep 0.2; touch saved; exit' TERM; touch started; while :; do sleep 0.05; done"
+    options = {"container": "/", "working_directory": directory, "export": "NONE"}
+    request = start_request(client, ["sh", "-c", script], 1, **options)
+    wait_until(Path(directory, "started").exists, 60, "the container")
+    client.release_urgent(request.id)
+    assert Path(directory, "saved").exists()

@@ -3,12 +3,14 @@
 import fcntl
 import json
 import os
+import subprocess
 import sys
 import time
 from pathlib import Path
 
 import pytest
 
+from nodelease import Client
 from nodelease.verify.waiting import wait_until
 from tests.launch.support import (
     ENVIRONMENT,
@@ -35,6 +37,20 @@ trap '' TERM; exec 9< alive; flock -s 9
 if [ $NODELEASE_RANK = 1 ]; then flock crash true; kill -9 $!; fi
 wait $!
 """
+# An exit code that arrives after the timeout is missing from the cause. test_world.py covers that.
+LONG_EXIT_STATUS_TIMEOUT_SCRIPT = """
+import sys
+from msgspec.structs import replace
+if "nodelease.local.launcher" in sys.orig_argv:  # It forks the agents.
+    from nodelease.agent.runs.ranks import RankGroup
+    program = "import runpy, nodelease.launch.world as world; world.EXIT_STATUS_TIMEOUT_S = 60; "
+    program += "runpy.run_module('nodelease.launch', run_name='__main__')"
+    def start_server(self, variables, original=RankGroup.start_server):
+        original(self, variables)
+        start = self.commands[-1]
+        start.command = replace(start.command, argv=(sys.executable, "-c", program))
+    RankGroup.start_server = start_server
+"""
 
 
 def test_request_forms_one_world(client, mpi, program):
@@ -52,15 +68,24 @@ def test_job_forms_one_world_for_each_program_of_its_script(client, mpi, program
     assert select_world_lines(output) == sorted(2 * list_expected_lines(2, 2))
 
 
-@pytest.mark.parametrize(
-    ("action", "cause"), [("crash", "killed by signal 9"), ("abort", "MPI_Abort with code 7")]
-)
-def test_failed_rank_ends_the_world_and_is_named_first(client, mpi, program, action, cause):
+def assert_failed_rank_is_named_first(client, mpi, program, action, cause):
     request, output = run_request(client, [program, action], 3, environment=mpi.environment)
     assert select_world_lines(output) == list_expected_lines(3, 1)
     assert request.state == "failed"
     assert request.reason.startswith(f"rank 1 on {request.nodes[1]}: {cause}")
     assert "timed_out" not in [rank.state for rank in request.ranks]
+
+
+def test_aborted_rank_ends_the_world_and_is_named_first(client, mpi, program):
+    assert_failed_rank_is_named_first(client, mpi, program, "abort", "MPI_Abort with code 7")
+
+
+def test_crashed_rank_ends_the_world_and_is_named_first(start_cluster, mpi, program, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(LONG_EXIT_STATUS_TIMEOUT_SCRIPT)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    monkeypatch.chdir(tmp_path)
+    with Client(start_cluster(3, 1, replicas=1).client_config_path) as client:
+        assert_failed_rank_is_named_first(client, mpi, program, "crash", "killed by signal 9")
 
 
 def measure_world_end_s(client, mpi, program):
@@ -142,6 +167,18 @@ def test_plain_command_starts_no_other_process(client):
     _, output = run_request(client, ["sh", "-c", "sleep 0.5; cat /proc/[0-9]*/cmdline"], 2)
     assert "sleep 0.5" in output
     assert "nodelease.launch" not in output
+
+
+@pytest.mark.usefixtures("program")  # It skips the test without a compiler.
+def test_step_server_of_an_mpi_program_starts_before_its_first_connection(client, mpi, tmp_path):
+    """The program calls no MPI function. It ends when it sees the server in its PID namespace."""
+    command = "until grep -qs 'nodelease[.]launch' /proc/[0-9]*/cmdline; do sleep 0.01; done"
+    (source_path := tmp_path / "idle.c").write_text(
+        "#include <mpi.h>\n#include <stdlib.h>\n"
+        f'int main(int argc, char **argv) {{ return argc > 1 ? MPI_Init(0, 0) : system("{command}") != 0; }}'
+    )
+    subprocess.run([mpi.compiler[0], source_path, "-o", tmp_path / "idle", *mpi.compiler[1:]], check=True)
+    assert run_request(client, ["./idle"], 2)[0].state == "succeeded"
 
 
 def test_independent_ranks_go_on_after_a_failure(client):

@@ -14,11 +14,15 @@ import pytest
 from nodelease import Client, NodeleaseError, TaskSpec
 from nodelease.cli.main import run_command
 from nodelease.local.cluster import LocalCluster
+from nodelease.protocol.version import VERSION
 from nodelease.verify.waiting import wait_until
+from tests.cluster.conftest import patch_daemons
 from tests.cluster.support import inject_fault
 from tests.documentation import ROOT
-from tests.operations import load
+from tests.operations import load, open_work
 from tests.operations.load import TIMEOUT_S, run_load
+
+__all__ = ["patch_daemons"]
 
 LATEST_RELEASE_COMMIT = "c6ec67e0"  # 0.5.0
 NODE_COUNT = 12
@@ -57,10 +61,20 @@ def alternate_releases(cluster, client, upgraded_name):
     pytest.fail(f"the releases have not alternated: {is_upgraded_by_term=}")
 
 
-def restart_cluster(cluster, client, *, is_upgrade=False):
-    def list_daemons(prefix):
-        return [p for p in cluster.list_processes() if p.role != "pilot" and p.name.startswith(prefix)]
+def list_daemons(cluster, *prefixes):
+    return [p for p in cluster.list_processes() if p.role != "pilot" and p.name.startswith(prefixes)]
 
+
+def list_child_pids(process):
+    return list(map(int, Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()))
+
+
+def restart_cluster(cluster, client, *, is_upgrade=False):
+    restart_head_machines(cluster, client, is_upgrade=is_upgrade)
+    restart_agents(cluster, client)
+
+
+def restart_head_machines(cluster, client, *, is_upgrade):
     def is_store_healthy():
         command = [sys.executable, "-m", "nodelease", "store", "status", "--config", cluster.site_config_path]
         output = subprocess.run(command, capture_output=True, text=True).stdout
@@ -69,20 +83,23 @@ def restart_cluster(cluster, client, *, is_upgrade=False):
     def are_pilots_served():
         return client.get_status().service_host_count == 2 and all(p.endpoint for p in client.list_pilots())
 
-    def are_drained(names):
-        return all(node.state == "drained" for node in client.list_nodes() if node.name in names)
-
     for prefix, is_ready in (
         ("store", is_store_healthy),
         ("scheduler", lambda: "quarantined" not in client.get_status().node_counts),
         ("service", are_pilots_served),
     ):
-        for process in list_daemons(prefix):
+        for process in list_daemons(cluster, prefix):
             restart_daemons(cluster, [process])
             wait_until(is_ready, TIMEOUT_S, f"the return of {process.name}")
             if is_upgrade and process.name == "scheduler1":
                 alternate_releases(cluster, client, process.name)
-    agents = list_daemons("node")
+
+
+def restart_agents(cluster, client):
+    def are_drained(names):
+        return all(node.state == "drained" for node in client.list_nodes() if node.name in names)
+
+    agents = list_daemons(cluster, "node")
     for index in range(0, len(agents), AGENT_GROUP_SIZE):
         group = agents[index : index + AGENT_GROUP_SIZE]
         names = [process.name for process in group]
@@ -109,7 +126,7 @@ def old_build(tmp_path):
     directory = tmp_path / "old-build"
     subprocess.run([sys.executable, "-m", "venv", directory], check=True)
     requirement = f"git+file://{ROOT}@{LATEST_RELEASE_COMMIT}"
-    command = [directory / "bin/pip", "install", "--constraint", ROOT / "constraints.txt", requirement]
+    command = [directory / "bin/pip", "install", "-q", "--constraint", ROOT / "constraints.txt", requirement]
     subprocess.run(command, check=True)
     return str(directory)
 
@@ -135,6 +152,43 @@ def test_rolling_upgrade_loses_no_task(tmp_path, old_build):
             assert client.get_task(pilot, task_id).state == "succeeded"
             request = client.request_urgent(["true"], nodes=NODE_COUNT, deadline_s=60, walltime_s=60)
             assert client.wait_for_urgent(request.id, timeout_s=TIMEOUT_S).state == "succeeded"
+
+
+@pytest.mark.cores(4)
+@pytest.mark.timeout(900)
+def test_rolling_upgrade_keeps_runs_loans_reservations_and_tokens(tmp_path, old_build, patch_daemons):
+    """Each upgraded replica has the child processes that it starts on a large site."""
+    old_python_path = Path(old_build, "bin", "python")
+    with LocalCluster(tmp_path / "cluster") as cluster:
+        options = ["--nodes", open_work.NODE_COUNT, "--slots", 2, "--state-dir", cluster.state_directory]
+        options += ["--set", "policy.urgent_headroom_nodes=0"]
+        options += ["--set", f"policy.max_loan_s={open_work.MAX_LOAN_S}"]
+        run_build(old_python_path, "local", "up", *options)
+        command = [old_python_path, "-P", open_work.__file__, cluster.client_config_path, tmp_path]
+        with (
+            Client(cluster.client_config_path, timeout_s=TIMEOUT_S) as client,
+            subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process,
+        ):
+            assert process.stdout.readline() == open_work.READY_LINE
+            patch_daemons(
+                "import sys",
+                "if 'nodelease.local.launcher' in sys.orig_argv:",
+                "    from nodelease.scheduler.api import frontend_pool",
+                "    from nodelease.scheduler.service.gateways import pool",
+                "    frontend_pool.compute_process_count = pool.compute_gateway_count = lambda *_: 1",
+            )
+            run_build(sys.executable, "site", "mark-directories", "--config", cluster.site_config_path)
+            restart_head_machines(cluster, client, is_upgrade=True)
+            print(file=process.stdin, flush=True)
+            assert process.stdout.readline() == open_work.READY_LINE
+            restart_agents(cluster, client)
+            assert {node.version for node in client.list_nodes()} == {VERSION}
+            for replica in list_daemons(cluster, "scheduler"):
+                child_pids = list_child_pids(replica)
+                command_lines = "".join(Path(f"/proc/{pid}/cmdline").read_text() for pid in child_pids)
+                assert "api.process" in command_lines and "gateways" in command_lines, command_lines
+            print(process.communicate("\n")[0])
+        assert process.returncode == 0
 
 
 @pytest.mark.timeout(900)

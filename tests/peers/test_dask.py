@@ -243,3 +243,13 @@ def test_scale_and_adapt_take_the_options_of_dask(client, monkeypatch):
         wait_for_workers(2)
         cluster.adapt(minimum_cores=5, maximum_cores=7, interval="100ms", wait_count=3, target_duration="1s")
         wait_for_workers(3)
+
+
+def test_worker_has_the_memory_limit_of_its_task(client):
+    with (
+        NodeleaseCluster("peers", host="127.0.0.1", slots=1, memory_mb=700) as cluster,
+        distributed.Client(cluster) as dask_client,
+    ):
+        dask_client.wait_for_workers(1, timeout=TIMEOUT_S)
+        limits = dask_client.run(lambda dask_worker: dask_worker.memory_manager.memory_limit)
+        assert set(limits.values()) == {700 * 2**20}

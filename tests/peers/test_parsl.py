@@ -1,6 +1,7 @@
 import contextlib
 import math
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -58,6 +59,7 @@ def test_bundled_suite(client, tmp_path, function_name):
     directories = [Path(parsl.__file__).with_name("tests") / name for name in SUITE_DIRECTORIES]
     selection = " and ".join(f"not {marker}" for marker in DESELECTED_MARKERS)
     options = ["-q", "-p", "no:cacheprovider", "--config", tmp_path / "config.py", "-k", selection]
+    options += ["-p", Path(shutil.copy(Path(__file__).with_name("parsl_timeouts.py"), tmp_path)).stem]
     suite = subprocess.run(
         [sys.executable, "-m", "pytest", *directories, *options], capture_output=True, text=True
     )

@@ -50,6 +50,7 @@ class Node:
         self.reaches_permits = True  # Also while it is partitioned.
         self.is_broken = False  # Each command exits with 1 at once.
         self.node_error = ""
+        self.exits_on_signal = False  # On that of a preemption.
         self.spool = {}
         self.processes = {}  # Attempt id to (start time, end time, exit code).
         self.boot_count = 0
@@ -79,6 +80,8 @@ class Node:
                 outcome = msgspec.structs.replace(outcome, node_error=self.node_error or "repaired")
             if exit_code == MISSING_DIRECTORY_EXIT_CODE:
                 outcome = msgspec.structs.replace(outcome, node_error="ENOENT", is_directory_missing=True)
+            if kind == "reclaimed" and self.fence.active_grant is not None:
+                outcome = msgspec.structs.replace(outcome, is_preempted=True)
             self.spool[attempt_id] = outcome
             outcomes.append(outcome)
             self.harness.completions[attempt_id.task_id] += kind == "exited"
@@ -97,13 +100,17 @@ class Node:
                     self.epoch = effect.epoch
                 case effects.StartProcess():
                     self.harness.record_start(self.name, effect.attempt_id)
-                    _, duration_s, exit_code = effect.command.argv
+                    _, duration_s, exit_code = effect.command.argv[-3:]
                     if self.is_broken or self.node_error:
                         duration_s, exit_code = 0, NODE_ERROR_EXIT_CODE if self.node_error else 1
                     now_s = self.harness.now_s
                     self.processes[effect.attempt_id] = (now_s, now_s + float(duration_s), int(exit_code))
                 case effects.KillAttempt() if effect.attempt_id in self.processes:
                     self.end_processes([effect.attempt_id], effect.kind)
+                case effects.PreemptAttempt():
+                    self.harness.preempted_ids.append(effect.attempt_id.task_id)
+                    if self.exits_on_signal:
+                        self.end_processes([effect.attempt_id], "reclaimed")
                 case effects.CloseContainment():
                     self.end_processes(list(self.processes), effect.kind)
                     self.apply(self.fence.handle_containment_end(self.harness.now_s))
@@ -153,6 +160,7 @@ class Harness:
         self.scheduler_inbox = []
         self.starts = []  # (time, node, attempt id)
         self.completions = Counter()
+        self.preempted_ids = []
         self.cancelled_active_ids = set()  # Of the tasks that were admitted and unfinished at a cancellation.
         self.counter = 0
         self.start_incarnation()

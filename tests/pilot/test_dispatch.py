@@ -340,6 +340,17 @@ def test_holder_runs_only_tasks_that_end_before_its_notice_period():
     assert (len(harness.starts), harness.queue.counts["succeeded"]) == (3, 3)
 
 
+def test_node_before_a_maintenance_runs_only_tasks_that_end_in_time():
+    harness = Harness(node_count=1, slots=1)
+    harness.notice_s = 6.0
+    harness.grant(lifetime_s=19)
+    harness.grants["n0"] = replace(harness.grants["n0"], has_maintenance=True)
+    harness.publish_allocation()
+    harness.submit(create_task(3, 100, estimate_s=3.0))
+    harness.run_for(18)
+    assert (len(harness.starts), harness.queue.counts["succeeded"]) == (3, 3)
+
+
 def test_new_holder_starts_a_task_that_can_only_end_in_a_notice_period():
     harness = Harness(node_count=1, holder=Holder("1"))
     harness.notice_s = 20.0

@@ -95,12 +95,7 @@ def test_last_retry_waits_for_another_node_while_later_tasks_pass_it():
     assert [(node, each.task_id) for _, node, each in harness.starts[1:]] == [("n0", 2), ("n0", 3), ("n1", 2)]
 
 
-STREAK_WAITS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A broken node would fail every waiting task for good."
-)
-
-
-@pytest.mark.parametrize("task_count", [1, 2, pytest.param(3, marks=STREAK_WAITS)])
+@pytest.mark.parametrize("task_count", [1, 2, 3])
 def test_last_retry_does_not_wait_forever_for_a_busy_node(task_count):
     harness = Harness(node_count=2, slots=1)
     harness.submit(create_task(10_000))
@@ -110,6 +105,20 @@ def test_last_retry_does_not_wait_forever_for_a_busy_node(task_count):
     harness.grant("n0")
     harness.run_for(LAST_ATTEMPT_WAIT_S + 10)
     assert harness.list_started_ids().count(2) == 2
+
+
+def test_node_with_a_long_streak_starts_last_attempts_at_growing_intervals():
+    harness = Harness(node_count=2, slots=2)
+    harness.submit(create_task(10_000, slots=2))
+    harness.grant("n1")
+    harness.run_for(1)
+    harness.submit(create_task(1, 20, exit_code=1, retries=1))
+    harness.grant("n0")
+    failed_counts = []
+    for _ in range(5):
+        harness.run_for(LAST_ATTEMPT_WAIT_S + 10)
+        failed_counts.append(harness.queue.counts["failed"])
+    assert failed_counts == [1, 2, 2, 3, 3]
 
 
 def test_retry_uses_the_same_node_at_once_if_there_is_no_other():

@@ -3,13 +3,15 @@ import itertools
 import re
 import tracemalloc
 
+import msgspec
 import pytest
 
 from nodelease.pilot.queue.blocks import MAX_BLOCK_ENTRIES, MAX_BLOCK_PRIORITIES
+from nodelease.pilot.queue.pages import NoPages
 from nodelease.pilot.queue.records import Admitted
 from nodelease.pilot.queue.selections import CANCELLATION_BLOCK_COUNT, plan_cancellation
 from nodelease.pilot.queue.task_queue import TaskQueue
-from nodelease.pilot.queue.validation import MAX_SHAPE_COUNT
+from nodelease.pilot.queue.validation import MAX_SHAPE_COUNT, EncodedSubmission, validate_submission
 from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.errors import ConflictError, InvalidInputError, NotFoundError, RefusedError
 from nodelease.protocol.tasks import Receipt, TaskSelection, TaskSpec
@@ -170,3 +172,30 @@ def test_distinct_commands_take_a_few_bytes_each_and_start_by_priority():
     while rank := queue.get_next_rank(group):
         queue.append(Admitted(rank[2]))
     assert [task.entry.spec for task in queue.tasks.values()] == sorted(specs, key=lambda s: -s.priority)
+
+
+@pytest.mark.parametrize(
+    ("entry", "expected_message"),
+    [
+        (b'{"command":["a\\u0000"]}', r"tasks\[1\].command=.* NUL"),
+        (b'{"command":[]}', r"tasks\[1\].command=\[\] is empty"),
+        (b'{"command":[""]}', r"tasks\[1\].command=\[''\] is empty"),
+        (b'{"command":["a"],"command":["b"]}', r"tasks\[1\]: the key 'command' has more than one value"),
+        (b'{"command":["a"],"key":""}', r"tasks\[1\].key"),
+        (b'{"command":["%s"]}' % (b"a" * 2**17), r"tasks\[1\].command\[0\] has byte_count"),
+        (b'{"command":["a"%s]}' % (b',""' * 220_000), r"tasks\[1\].command and environment have"),
+    ],
+    ids=[
+        "nul",
+        "no_arguments",
+        "no_program",
+        "repeated_key",
+        "other_field",
+        "long_argument",
+        "many_arguments",
+    ],
+)
+def test_entry_that_resembles_a_valid_one_has_every_check(entry, expected_message):
+    body = b'{"key":"k","tasks":[{"command":["a"]},%s]}' % entry
+    with pytest.raises(InvalidInputError, match=expected_message):
+        run_synchronously(validate_submission(msgspec.json.decode(body, type=EncodedSubmission), NoPages()))

@@ -193,4 +193,4 @@ def test_missing_result_is_a_failure_of_its_node(staged_pilot, tmp_path):
     health.record_outcome(Mock(record=Mock(node="node")), Mock(task=task, started_at_s=0.0), outcome, 1.0)
     (tmp_path / "out/.attempts-p/1.1").rmdir()
     asyncio.run(publisher.publish_new_attempts())
-    assert health.count_consecutive_failures("node", task.entry.program) == 1
+    assert health.find_longest_streak("node", task.entry.program).length == 1

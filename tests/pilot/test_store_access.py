@@ -3,14 +3,20 @@
 import asyncio
 import contextlib
 import math
+import os
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 
+from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.service import PilotService
+from nodelease.pilot.store_usage import READING_LAG_S, StoreUsage
 from nodelease.protocol.allocation import Renew
-from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.errors import RefusedError, UnavailableError
+from nodelease.protocol.quota import MAX_STORE_USAGE_FRACTION
+from tests.pilot.calls import submit_tasks
 from tests.pilot.harness import Harness, create_task
 
 
@@ -58,7 +64,9 @@ def test_no_task_starts_while_the_store_is_almost_full(monkeypatch):
     harness.submit(create_task(1, 20))
     harness.run_for(1)
     service = AsyncMock(get_dispatcher=lambda: harness.pilot.core.dispatcher, renewal=None)
-    service._config.store_quota_mb, log = 16, AsyncMock(unarchived_result_byte_count=0)
+    service.core, service.store_usage = harness.pilot.core, StoreUsage(2**24, has_archive=True)
+    service._apply_store_usage = lambda log: PilotService._apply_store_usage(service, log)
+    log = AsyncMock(unarchived_result_byte_count=0)
     for usage_fraction in (0.91, 0.89):
         service._store_client.get_usage_fraction.side_effect = [usage_fraction, asyncio.CancelledError]
         with contextlib.suppress(asyncio.CancelledError):
@@ -67,3 +75,46 @@ def test_no_task_starts_while_the_store_is_almost_full(monkeypatch):
             harness.grant()
         harness.run_for(2)
         assert bool(harness.starts) == (usage_fraction < 0.9)
+
+
+@pytest.mark.parametrize(("has_archive", "expected_count"), [(True, 7), (False, 3)])
+def test_submissions_count_before_a_reading_shows_them(has_archive, expected_count):
+    """Each takes 5.3% of the quota, and no commit or reading comes between them."""
+    queue, usage = TaskQueue(), StoreUsage(2**20, has_archive=has_archive)
+    usage.read_fraction = 0.1
+    conditions = {"store_quota_bytes": 2**20, "predict_store_usage": lambda n: usage.predict_fraction(n, 0)}
+    with pytest.raises(RefusedError, match="store_quota_mb"):
+        for index in range(9):
+            spec = create_task(1, worker_request=os.urandom(55_000))
+            submit_tasks(queue, spec, key=str(index), store_usage_fraction=0.1, **conditions)
+    assert queue.counts["queued"] == expected_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no pilot knows the others' latest writes")
+def test_simultaneous_submissions_of_several_pilots_leave_room_for_other_users():
+    """Each takes 21% of the quota, and all pilots have the same reading."""
+    usage_fraction = 0.1
+    for _ in range(3):
+        queue, usage = TaskQueue(), StoreUsage(2**18, has_archive=True)
+        usage.read_fraction = 0.1
+        with contextlib.suppress(RefusedError):
+            submit_tasks(
+                queue,
+                create_task(1, worker_request=os.urandom(55_000)),
+                store_usage_fraction=usage.read_fraction,
+                store_quota_bytes=usage.quota_bytes,
+                user_pilot_count=3,
+                predict_store_usage=partial(usage.predict_fraction, now_s=0),
+            )
+        usage_fraction += queue.blocks.resident_byte_count / usage.quota_bytes
+    assert usage_fraction <= MAX_STORE_USAGE_FRACTION
+
+
+def test_flood_of_results_stops_the_launches_before_a_reading_shows_it():
+    usage = StoreUsage(2**24, has_archive=True)
+    usage.read_fraction = 0.3
+    usage.record_write(2**20, 100)
+    assert usage.may_start_tasks(0, 1, 100)
+    usage.record_write(2**21, 100)
+    assert not usage.may_start_tasks(0, 1, 100)
+    assert usage.may_start_tasks(0, 1, 101 + READING_LAG_S)

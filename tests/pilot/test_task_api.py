@@ -36,7 +36,7 @@ def test_results_and_output_survive_the_pilot_process(cluster, client):
         create_shell_task("echo $NODELEASE_ARRAY_INDEX $WORD", array=((5, 9, 2),), environment={"WORD": "a"}),
         create_shell_task("echo $NODELEASE_ATTEMPT >&2; exit 3", retries=1),
         create_shell_task("head -c 300000 /dev/zero"),
-        create_shell_task("sleep 600", time_limit_s=0.2),
+        create_shell_task("sleep 600", time_limit_s=2),  # A start that takes longer is repeated.
         create_shell_task("echo started; sleep 600"),
     ]
     client.submit_tasks("p", tasks, key="first")

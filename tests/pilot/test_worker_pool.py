@@ -269,6 +269,7 @@ def test_worker_on_a_released_node_is_cancelled_without_the_scheduler(store_outa
     harness.is_scheduler_available = False
     harness.report_fields = {"worker_count": 0, "costs": [WorkerCost(worker_id=1)]}
     harness.is_store_available = False
+    harness.nodes["n0"].reaches_permits = False  # So only the pilot can renew the node lease.
     harness.run_for(store_outage_s)
     harness.is_store_available = True
     harness.run_until(lambda: not harness.queue.unfinished_tasks)

@@ -8,10 +8,17 @@ def compute_lower_limits(state, is_counted):
     """Return what each pilot must give up after it has lost the nodes that fail `is_counted`."""
     return {
         pilot.entry.owner: sum(
-            node.is_usable and not node.is_firmly_held and is_counted(node)
+            node.is_usable
+            and not node.is_firmly_held
+            and not node.has_window(state.now_s)
+            and is_counted(node)
             for node in state.list_nodes_of(pilot.entry.owner)
         )
-        - pilot.spec.min_nodes
+        - max(
+            0,
+            pilot.spec.min_nodes
+            - sum(node.is_urgent and node.is_usable for node in state.list_nodes_of(pilot.entry.owner)),
+        )
         for pilot in state.list_running_pilots()
         if pilot.spec.min_nodes
     }
@@ -50,6 +57,7 @@ def may_be_met(state, request):
 def count_least_available_nodes(state):
     """Return a lower bound of the nodes that a request can get now, beside all other requests."""
     nodes = [node for node in state.nodes.values() if node.is_usable and not node.is_firmly_held]
+    nodes = [node for node in nodes if not node.has_window(state.now_s)]
     return (
         count_within_limits(nodes, compute_lower_limits(state, lambda _: True))
         - sum(request.spec.nodes for request in state.pending_requests)

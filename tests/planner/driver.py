@@ -17,8 +17,9 @@ from nodelease.config import SiteConfig, Timeouts
 from nodelease.protocol.allocation import Accept, Propose, Release
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.node import Grant, RenewNode, Revoke
-from nodelease.protocol.resources import Principal
+from nodelease.protocol.resources import PilotSpec, Principal, UrgentSpec
 from nodelease.protocol.service_host import RunPilots, ServiceHello, ServiceReport
+from nodelease.scheduler.maintenance import build_window
 from nodelease.scheduler.ownership.node_records import build_record
 from nodelease.scheduler.records import decode_records, encode_record
 from nodelease.scheduler.views import LedgerView
@@ -28,7 +29,7 @@ from tests.planner.checks import create_checks
 from tests.planner.model_pilot import ModelPilot
 from tests.planner.state import Entry, Node, Reservation, State
 from tests.planner.trace import describe_allocation, describe_value
-from tests.planner.traffic import START_TIME_S, Traffic, generate_traffic
+from tests.planner.traffic import COMMAND, START_TIME_S, Traffic, generate_traffic
 
 # Heartbeats are most of a seed's events, so they are less frequent than by default.
 HEARTBEAT_INTERVAL_S = 10.0
@@ -160,9 +161,11 @@ class Driver:
                     self._stop_leader()  # The commit is durable, and its messages are lost.
                     return False
             self._read_events()
+            for request in [request for request in state.pending_requests if request.resize]:
+                self._read_entry(request)  # Its pilot may have lost a node.
             if any(getattr(record, "state", None) == "queued" for record in output.records):
                 self._read_queue()  # No topic announces that a starting entry is queued again.
-        for owner in output.changed_topics:
+        for owner in sorted(output.changed_topics, key=lambda owner: not self._is_pilot_request(owner)):
             if owner in state.entries:
                 self._read_entry(state.entries[owner])
         for role, name, message in sorted(output.messages, key=_get_delivery_order):
@@ -183,6 +186,57 @@ class Driver:
                 f"  event {event.kind} {event.owner or ''} {','.join(event.nodes)} {event.detail}"
             )
             self.notify_checks("handle_event", event)
+            if event.kind == "preempted":
+                self.state.yielding_owners.add(event.owner)
+            elif event.kind in ("restarted", "succeeded", "failed", "cancelled"):
+                self.state.yielding_owners.discard(event.owner)
+            for name in event.nodes if event.detail == "no longer urgent" else ():
+                self._set_urgency(self.state.pilots[event.owner], self.state.nodes[name], is_urgent=False)
+
+    def _set_urgency(self, pilot, node, *, is_urgent):
+        if node.request and not is_urgent:
+            self.notify_checks("handle_demotion", pilot, node)
+            node.request = None
+        if node.is_urgent != is_urgent:
+            node.is_urgent = is_urgent
+            self._record_change("resize")
+
+    def _is_pilot_request(self, owner):
+        return owner in self.state.entries and self.state.entries[owner].pilot is not None
+
+    def _read_pilot_request(self, request, was_waiting):
+        """To the checks, it is a request for the nodes that its pilot lacks."""
+        state, pilot, resource = self.state, request.pilot, request.resource
+        pilot_resource = self._view.build_pilot(self._scheduler.get_pilot(pilot.name))
+        if resource.state == "starting":
+            if request.resize:
+                if not self._scheduler.ledger.is_recovering:
+                    request.lost_names = tuple(
+                        name
+                        for name, tasks in state.pilots[pilot.owner].tasks.items()
+                        if tasks.grant.is_urgent and self._view.find_node(name).state == "quarantined"
+                    )
+                request.min_node_count = request.total_count - pilot_resource.urgent_node_count
+                request.min_node_count += sum(name in pilot_resource.nodes for name in request.lost_names)
+                request.spec = msgspec.structs.replace(request.spec, nodes=request.min_node_count)
+            return
+        names = resource.nodes
+        resource.nodes = [
+            name
+            for name in names
+            if not state.nodes[name].is_urgent and name not in state.pilots[pilot.owner].tasks
+        ]
+        request.is_cancelled |= resource.state == "cancelled"
+        for name in names if was_waiting else ():
+            state.nodes[name].request = request
+        if was_waiting and request.resize:
+            if names:
+                pilot.spec = msgspec.structs.replace(
+                    pilot.spec, nodes=request.total_count, max_nodes=request.resize.max_nodes
+                )
+                request.is_cancelled |= not resource.nodes  # It has taken nothing.
+                self._record_change("resize")
+            self.notify_checks("handle_resize_answer", request, pilot_resource)
 
     def _read_queue(self):
         for entry in list(self.state.queue):
@@ -195,12 +249,21 @@ class Driver:
         else:
             run = self._scheduler.get_run(entry.kind, entry.name)
             entry.resource = resource = self._view.build_run(run, with_ranks=False)
+        if entry.pilot:
+            self._read_pilot_request(entry, was_waiting)
+        elif entry.kind == "pilot":
+            for request in [r for r in state.pending_requests if r.pilot is entry]:
+                self._read_entry(request)
+        elif entry.is_waiting and not was_waiting:  # A preempted job.
+            state.queue.append(entry)
+            self._sort_queue()
+            self._record_change("queue_order")
         if entry.kind != "urgent" and resource.planned_start_time != (
             previous and previous.planned_start_time
         ):
             self._has_changed = True
             state.trace(f"  {entry.owner} planned_start_time={resource.planned_start_time}")
-        if was_waiting and not entry.is_waiting:
+        if was_waiting and not entry.is_waiting and (entry.kind != "pilot" or entry in state.queue):
             (state.pending_requests if entry.kind == "urgent" else state.queue).remove(entry)
             self._last_activity_s = max(self._last_activity_s, state.now_s)
             state.counts[f"{entry.kind}_{'started' if resource.nodes else resource.state}"] += 1
@@ -209,7 +272,9 @@ class Driver:
             )
             self.notify_checks("handle_answer", entry)
             if entry.is_running:
-                self.call_at(state.now_s + entry.run_time_s, partial(self._finish_command, entry))
+                self.call_at(
+                    state.now_s + entry.run_time_s, partial(self._finish_command, entry, resource.start_time)
+                )
 
     # Agents, pilots and the service host.
 
@@ -227,7 +292,18 @@ class Driver:
             end_time_s = min(message.signal_at_s, agent.kill_time_s, agent.empty_time_s)
             may_be_lost = self.state.now_s < end_time_s and node.fault_time_s > -math.inf
             node.has_lost_command = may_be_lost and not agent.grant.queue_id
+            if (
+                node.request is None
+                or node.request.resource.start_time < self.state.now_s - 3
+                or (agent.grant and agent.grant.owner) == node.request.pilot.owner
+            ):
+                node.request = None
+            node.is_urgent = node.is_preemptible = False
         if is_new_grant and agent.epoch == message.epoch:
+            node.is_preemptible = getattr(self.state.entries[message.owner].spec, "is_preemptible", False)
+            if node.request and node.request.pilot.owner != message.owner:
+                node.request = None
+            node.is_urgent = node.request is not None
             kind = "loan" if message.is_loan else "grant"
             self.state.trace(f"  {node.name} {kind} to {message.owner} until {message.end_by_s:.3f}")
             self.state.counts["loaned_nodes"] += message.is_loan
@@ -259,7 +335,9 @@ class Driver:
             self._connected_names.add(node.name)
             self._scheduler.handle_agent_message(node.name, node.agent.build_hello(), self.state.now_s)
 
-    def _finish_command(self, entry):
+    def _finish_command(self, entry, start_time):
+        if getattr(entry.resource, "restart_count", 0) and entry.resource.start_time != start_time:
+            return
         nodes = [n for n in self.state.list_nodes_of(entry.owner) if n.agent.kill_time_s > self.state.now_s]
         for node in nodes:
             node.agent.exit_code = 0
@@ -273,6 +351,8 @@ class Driver:
         pilot.handle_message(message)
         if pilot.allocation is not previous:
             self._has_changed = True
+            for grant in pilot.allocation.nodes:
+                self._set_urgency(pilot, self.state.nodes[grant.node], is_urgent=grant.is_urgent)
             if self.state.write_trace and (
                 text := describe_allocation(pilot.allocation)
             ) != describe_allocation(previous):
@@ -324,8 +404,12 @@ class Driver:
         state, pilots = self.state, self.state.list_running_pilots()
         has_other_work = (
             bool(state.pending_requests)
-            or any(entry.is_running and entry.kind != "pilot" for entry in state.entries.values())
+            or any(
+                entry.is_running and entry.kind != "pilot" and not entry.pilot
+                for entry in state.entries.values()
+            )
             or any(node.agent.get_state(state.now_s) == "draining" for node in state.nodes.values())
+            or any(node.has_window(state.now_s) for node in state.nodes.values())
             or any(reservation.end_time_s > state.now_s for reservation in state.reservations)
         )
         if has_other_work or pilots:
@@ -360,7 +444,7 @@ class Driver:
         self._view = LedgerView(self._scheduler.ledger, 0.0)
         self._record_change("failover")
         self._read_events()
-        for entry in state.entries.values():
+        for entry in sorted(state.entries.values(), key=lambda entry: entry.pilot is None):
             self._read_entry(entry)
         self._scheduler.handle_service_message(SERVICE_HOST, ServiceHello("boot"), state.now_s)
         for pilot in state.pilots.values():
@@ -398,6 +482,66 @@ class Driver:
         self.notify_checks("handle_request", entry, estimate)
         self._record_change("request")
 
+    def _request_pilot_nodes(self, body, pilot, walltime_s, min_nodes=None):
+        state = self.state
+        self._scheduler.request_pilot_nodes(body, Principal(pilot.user, "urgent"), bytes(16), state.now_s)
+        fields = {name: getattr(body, name) for name in ("id", "nodes", "deadline_s", "grace_s", "priority")}
+        spec = UrgentSpec(
+            **fields, min_nodes=min_nodes, walltime_s=walltime_s, labels=pilot.spec.labels, command=COMMAND
+        )
+        entry = self._create_entry(f"urgent:{spec.id}", spec, pilot.user)
+        entry.pilot, entry.total_count, state.entries[entry.owner] = pilot, body.nodes, entry
+        state.pending_requests.append(entry)
+        return entry
+
+    def start_urgent_pilot(self, body, user, model):
+        spec = PilotSpec(
+            **{name: getattr(body, name) for name in PilotSpec.__struct_fields__} | {"min_nodes": 0}
+        )
+        pilot = self._create_entry(f"pilot:{spec.name}", spec, user)
+        request = self._request_pilot_nodes(body, pilot, spec.walltime_s, body.min_nodes or None)
+        self.state.entries[pilot.owner], self.state.pilots[pilot.owner] = (
+            pilot,
+            ModelPilot(pilot, model, self),
+        )
+        self.state.counts["urgent_pilots"] += 1
+        self.notify_checks("handle_request", request, None)
+        self._record_change("request")
+
+    def resize_urgent_pilot(self, body):
+        pilot = self.state.entries.get(f"pilot:{body.name}")
+        if pilot and pilot.is_running:
+            walltime_s = pilot.resource.end_time - self.state.now_s
+            request = self._request_pilot_nodes(body, pilot, walltime_s)
+            if (deadline_s := (walltime_s - pilot.spec.notice_s) / 2) < body.deadline_s:
+                request.spec = msgspec.structs.replace(request.spec, deadline_s=deadline_s)
+                request.deadline_s = self.state.now_s + max(0.01, deadline_s) - 1e-3
+            request.resize = body
+            self.state.counts["urgent_resizes"] += 1
+            self._read_entry(request)
+            self.state.change_times_s["request"] = self.state.now_s
+            self._record_change("proposal")  # The checks learn of the nodes that it keeps from the next step.
+
+    def release_last_node(self, owner):
+        entry = self.state.entries[owner]
+        if (
+            entry.is_running
+            and len(nodes := self.state.list_nodes_of(owner)) > 1
+            and not any(n.fault for n in nodes)
+        ):
+            run = self._scheduler.get_run(*owner.split(":"))
+            self._scheduler.release_nodes(run, [nodes[-1].name], self.state.now_s)
+            self.notify_checks("handle_release", nodes[-1])
+            self.state.counts["released_nodes"] += 1
+            self._record_change("cancellation")
+
+    def _sort_queue(self):
+        def rank_entry(entry):
+            is_preempted = getattr(entry.resource, "restart_count", 0) > 0
+            return -math.inf if is_preempted else -entry.spec.priority, entry.submit_time_s
+
+        self.state.queue.sort(key=rank_entry)
+
     def _submit_entry(self, entry, submit):
         state = self.state
         try:
@@ -407,7 +551,7 @@ class Driver:
             raise
         state.entries[entry.owner] = entry
         state.queue.append(entry)
-        state.queue.sort(key=lambda entry: -entry.spec.priority)
+        self._sort_queue()
         self._record_change("submission")
         if state.queue[-1] is not entry or len(state.queue) == 1:
             self._record_change("queue_order")
@@ -469,6 +613,24 @@ class Driver:
         self._scheduler.delete_reservation(name, self.state.now_s)
         self.state.reservations = [r for r in self.state.reservations if r.spec.name != name]
         self._record_change("reservation")
+
+    def create_maintenance(self, spec):
+        try:
+            record = self._scheduler.create_maintenance(spec, 0.0, self.state.now_s)
+        except NodeleaseError as error:
+            self.notify_checks("handle_window_refusal", spec, error)
+            raise
+        window = build_window(self._scheduler.ledger, record, 0.0)
+        for name in spec.nodes:
+            self.state.nodes[name].windows.append(window)
+        self.call_at(window.start_time, partial(self.notify_checks, "handle_window_start", window))
+        self._record_change("drain")
+
+    def delete_maintenance(self, name):
+        self._scheduler.delete_maintenance(name, self.state.now_s)
+        for node in self.state.nodes.values():
+            node.windows = [window for window in node.windows if window.name != name]
+        self._record_change("drain")
 
     def drain_nodes(self, selection):
         self._scheduler.drain_nodes(selection, self.state.now_s)

@@ -85,6 +85,7 @@ class ModelPilot:
                 ends = [(start_s, start_s + tasks.duration_s, SLOT_COUNT)]
                 costs.append(NodeCost(name, SLOT_COUNT, SLOT_COUNT * start_s, 0.0, ends, tasks.duration_s))
         renew = Renew(now_s, self.desired_node_count, costs, is_settled=not self.tasks, accepts_deltas=True)
+        renew.allocation_version = self.allocation and self.allocation.version
         renew.required_sizes = [GPU_TASK_SIZE] if self.model.needs_gpus else []
         self._send(renew)
 
@@ -100,7 +101,7 @@ class ModelPilot:
                 tasks = Tasks(grant, self.model.task_duration_s, now_s, now_s)
             tasks.grant, self.tasks[grant.node] = grant, tasks
         self.update()
-        if allocation.phase == "stopping":
+        if allocation.phase == "stopping" or allocation.awaits_attachment:
             self.renew_lease()
 
     def update(self):
@@ -161,7 +162,7 @@ class ModelPilot:
         kept_count = sum(t.grant.reclaim_time_s is None and not t.grant.is_loan for t in self.tasks.values())
         for name, tasks in list(self.tasks.items()):
             grant = tasks.grant
-            if now_s < tasks.stop_time_s:
+            if now_s < tasks.stop_time_s or grant.is_urgent:
                 continue
             if grant.reclaim_time_s is not None:
                 reason, time_s = "drained", grant.needed_time_s - NEEDED_TIME_LEAD_S

@@ -11,6 +11,7 @@ from nodelease.protocol.resources import JobSpec, PilotSpec, ReservationSpec, Ur
 from nodelease.simulation.model_agent import ModelAgent
 from tests.planner.traffic import START_TIME_S, NodeModel
 
+WINDOW_LEAD_S = 4.5  # A pilot's notice and `return_margin_s` precede a maintenance window.
 FAST_EXIT_S = 0.2  # A node with a longer `exit_duration_s` is slow.
 
 
@@ -19,6 +20,7 @@ class Node:
         self.name, self.description, self.model = model.name, model.description, model
         self.is_slow = model.exit_duration_s > FAST_EXIT_S
         self.is_drained = False
+        self.windows = []  # Of its maintenance, with their stated times.
         self.fault = None  # "silent", "disconnected" or "rebooted"; the node then gets no messages.
         self.fault_time_s = self.repair_time_s = -math.inf
         self.timer_s = math.inf
@@ -30,7 +32,10 @@ class Node:
 
     def start_agent(self):
         self._boot_count += 1
-        self.has_lost_command = False
+        self.has_lost_command = self.is_preemptible = self.is_urgent = False
+        self.request = (
+            None  # The granted request for which its pilot has it. `is_urgent` includes pending ones.
+        )
         self.agent = ModelAgent(
             self.description,
             f"boot{self._boot_count}",
@@ -46,11 +51,19 @@ class Node:
 
     @property
     def is_firmly_held(self):
-        """True for the node of a command or of a loan."""
+        """True for the node of a loan, of an urgent pilot, or of a command that is not preemptible."""
         agent = self.agent
         return self.has_lost_command or (
-            not agent.is_revoked and (agent.grant.is_loan or not agent.grant.queue_id)
+            not agent.is_revoked
+            and (agent.grant.is_loan or self.is_urgent or not (agent.grant.queue_id or self.is_preemptible))
         )
+
+    def has_window(self, start_time_s, end_time_s=math.inf):
+        return any(w.start_time <= end_time_s and start_time_s < w.end_time for w in self.windows)
+
+    def is_closed(self, time_s, duration_s=0.0):
+        """Return whether a maintenance window may keep a new owner from it."""
+        return self.has_window(time_s - 0.1, time_s + duration_s + WINDOW_LEAD_S)
 
     def matches(self, spec):
         description = self.description
@@ -72,6 +85,11 @@ class Entry:
     matching_nodes: list[Node]
     run_time_s: float = math.inf  # Until the command exits by itself.
     resource: object = None  # The latest that a client saw.
+    # Of a request for a pilot. Its `spec` and `resource` have only the nodes that the pilot lacks.
+    pilot: "Entry | None" = None
+    total_count: int = 0
+    resize: object = None
+    lost_names: tuple[str, ...] = ()  # The firm nodes that a resize replaces.
     is_cancelled: bool = False
     is_cancelled_after_end: bool = False  # That ends only the commands on the nodes that the run has lost.
 
@@ -111,6 +129,7 @@ class State:
     queue: list[Entry] = field(default_factory=list)  # Waiting jobs and pilots, by priority and then by age.
     pilots: dict[str, object] = field(default_factory=dict)  # The `ModelPilot` of each owner.
     reservations: list[Reservation] = field(default_factory=list)
+    yielding_owners: set[str] = field(default_factory=set)  # Preempted jobs whose ranks have not all ended.
     # The latest time of each kind of change that the scheduler cannot predict.
     change_times_s: dict[str, float] = field(default_factory=lambda: defaultdict(lambda: -math.inf))
     counts: Counter = field(default_factory=Counter)
@@ -143,7 +162,11 @@ class State:
         )
 
     def list_idle_nodes(self):
-        return [n for n in self.nodes.values() if n.is_usable and n.agent.get_state(self.now_s) == "clean"]
+        return [
+            n
+            for n in self.nodes.values()
+            if n.is_usable and n.agent.get_state(self.now_s) == "clean" and not n.is_closed(self.now_s)
+        ]
 
     def list_running_pilots(self):
         return [pilot for pilot in self.pilots.values() if pilot.entry.is_running]

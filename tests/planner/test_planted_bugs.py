@@ -9,10 +9,14 @@ from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import RefusedError
 from nodelease.protocol.node import NodeReport
 from nodelease.protocol.resources import Job, PilotResize
+from nodelease.scheduler.entities import Pilot
+from nodelease.scheduler.planning import selection
+from nodelease.scheduler.planning.timeline import Timeline
+from nodelease.scheduler.records import Meter
 from nodelease.scheduler.views import LedgerView
 from nodelease.simulation.direct_scheduler import DirectScheduler
 from tests.planner.driver import run_seed
-from tests.planner.traffic import FEATURES
+from tests.planner.traffic import FEATURES, FIRST_POLICY_SEED, FIRST_URGENT_WORK_SEED
 from tests.planting import wrap_method
 
 MAX_SEED_COUNT = 1000
@@ -133,6 +137,61 @@ def state_planned_starts_too_early(monkeypatch):
         return replace(run, planned_start_time=run.planned_start_time - 10) if is_planned else run
 
 
+def grant_nodes_beyond_windows(monkeypatch):
+    monkeypatch.setattr("nodelease.scheduler.maintenance._update_grants", lambda *_: None)
+
+
+def plan_without_windows(monkeypatch):
+    @wrap_method(monkeypatch, Timeline)
+    def add_booking(original, timeline, booking):
+        return booking if booking.demand.kind == "drain" else original(timeline, booking)
+
+
+def reserve_only_nodes_without_windows(monkeypatch):
+    @wrap_method(monkeypatch, DirectScheduler)
+    def create_reservation(original, scheduler, spec, *arguments):
+        if sum(not node.windows for node in scheduler.ledger.nodes.values()) < spec.nodes:
+            raise RefusedError("planted")
+        return original(scheduler, spec, *arguments)
+
+
+def end_preemptible_jobs_for_drains(monkeypatch):
+    @wrap_method(monkeypatch, DirectScheduler)
+    def drain_nodes(original, scheduler, *arguments):
+        for job in list(scheduler.ledger.preemptible_jobs.values()):
+            scheduler.cancel_run(job, scheduler.ledger.now_s)
+        return original(scheduler, *arguments)
+
+
+def preempt_jobs_before_pilots(monkeypatch):
+    @wrap_method(monkeypatch, selection.NodeSelector)
+    def _take_jobs(original, selector, victims, fallback_nodes):
+        return original(selector, type(victims)(0.0), [])
+
+
+def preempt_every_job(monkeypatch):
+    @wrap_method(monkeypatch, DirectScheduler)
+    def submit_job(original, scheduler, spec, *arguments, **options):
+        return original(scheduler, replace(spec, is_preemptible=True), *arguments, **options)
+
+
+def forget_preempted_jobs_in_the_queue(monkeypatch):
+    monkeypatch.setattr("nodelease.scheduler.planning.demands.RESTART_PRIORITY", -10)
+
+
+def miscount_urgent_nodes(monkeypatch):
+    count_nodes = Pilot.urgent_node_count.fget
+    monkeypatch.setattr(Pilot, "urgent_node_count", property(lambda pilot: count_nodes(pilot) * 3 // 2))
+
+
+def resize_before_the_grant(monkeypatch):
+    @wrap_method(monkeypatch, DirectScheduler)
+    def request_pilot_nodes(original, scheduler, body, *arguments):
+        run = original(scheduler, body, *arguments)
+        run.pilot.record.spec = replace(run.pilot.record.spec, nodes=body.nodes, max_nodes=body.max_nodes)
+        return run
+
+
 BUGS = {  # By the check that must fail.
     "overlap": read_draining_as("clean"),
     "wrong_node": change_requests(lambda _: {"labels": {}}),
@@ -159,16 +218,42 @@ BUGS = {  # By the check that must fail.
     "idle_node": change_renewals(desired_node_count=1),
     "idle_job": change_policy(urgent_headroom_nodes=3, headroom_limits_jobs=True),
     "unfair_growth": change_policy(reclaim_grace_s=1000.0),
+    "wrong_charge": lambda monkeypatch: monkeypatch.setattr(
+        Meter, "time_s", property(lambda m: m.start_time_s, lambda *_: None)
+    ),
     "unusable_offer": change_renewals(required_sizes=[]),
+}
+POLICY_BUGS = {
+    "occupied_window": grant_nodes_beyond_windows,
+    "cut_command": plan_without_windows,
+    "window_refused": refuse_calls("create_maintenance"),
+    "reservation_refused": reserve_only_nodes_without_windows,
+}
+URGENT_WORK_BUGS = {
+    "needless_preemption": preempt_jobs_before_pilots,
+    "futile_preemption": preempt_every_job,
+    "queue_head": forget_preempted_jobs_in_the_queue,
+    "lost_firmness": miscount_urgent_nodes,
+    "changed_pilot": resize_before_the_grant,
+    "firm_revocation": end_preemptible_jobs_for_drains,
+}
+BUGS_BY_FIRST_SEED = {0: BUGS, FIRST_POLICY_SEED: POLICY_BUGS, FIRST_URGENT_WORK_SEED: URGENT_WORK_BUGS}
+EXCLUDED_FEATURES = {  # These checks apply only while little else competes for nodes.
+    "unfair_growth": FEATURES,
+    "reservation_refused": set(FEATURES) - {"reservations"},
 }
 
 
-@pytest.mark.parametrize("check", BUGS)
-def test_check_fails_for_a_planted_bug(monkeypatch, check):
-    # Shares of growth matter only while nothing else competes for nodes.
-    run = partial(run_seed, excluded_features=FEATURES if check == "unfair_growth" else ())
-    BUGS[check](monkeypatch)
-    seed = next((seed for seed in range(MAX_SEED_COUNT) if check in run(seed).violations), None)
+@pytest.mark.parametrize(
+    ("first_seed", "check"), [(seed, check) for seed, bugs in BUGS_BY_FIRST_SEED.items() for check in bugs]
+)
+def test_check_fails_for_a_planted_bug(monkeypatch, first_seed, check):
+    run = partial(run_seed, excluded_features=EXCLUDED_FEATURES.get(check, ()))
+    BUGS_BY_FIRST_SEED[first_seed][check](monkeypatch)
+    seed = next(
+        (seed for seed in range(first_seed, first_seed + MAX_SEED_COUNT) if check in run(seed).violations),
+        None,
+    )
     assert seed is not None
     monkeypatch.undo()
     assert run(seed).violations == {}

@@ -7,6 +7,7 @@ from collections import Counter
 import pytest
 
 from tests.planner.driver import run_seed
+from tests.planner.traffic import FIRST_DEFAULT_POLICY_SEED, FIRST_POLICY_SEED, FIRST_URGENT_WORK_SEED
 
 SEED_COUNT = 200  # In each test.
 
@@ -31,14 +32,45 @@ def test_oracle_finds_no_fault(first_seed):
     assert expected_names - sum((result.counts for result in results), Counter()).keys() == set()
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("first_seed", range(FIRST_POLICY_SEED, FIRST_POLICY_SEED + 600, SEED_COUNT))
+def test_oracle_finds_no_fault_with_site_policies(first_seed):
+    results = [run_seed(seed) for seed in range(first_seed, first_seed + SEED_COUNT)]
+    assert find_violations(results) == {}
+    assert sum(result.counts["windows"] for result in results) > SEED_COUNT / 2
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("first_seed", [FIRST_URGENT_WORK_SEED, FIRST_DEFAULT_POLICY_SEED])
+def test_oracle_finds_no_fault_with_urgent_pilots_and_preemptible_jobs(first_seed):
+    results = [run_seed(first_seed + index) for index in range(2 * SEED_COUNT)]
+    assert find_violations(results) == {}
+    counts = sum((result.counts for result in results), Counter())
+    assert {"urgent_pilots", "urgent_resizes", "preemptions", "released_nodes"} <= counts.keys()
+
+
 @pytest.mark.release
 @pytest.mark.parametrize("batch_index", range(10))
 def test_oracle_finds_no_fault_for_fresh_seeds(batch_index):
-    seeds = random.SystemRandom().sample(range(10**7, 10**9), SEED_COUNT)
+    seeds = random.SystemRandom().sample(range(10**7, FIRST_DEFAULT_POLICY_SEED + 10**9), SEED_COUNT)
     assert find_violations(map(run_seed, seeds)) == {}
 
 
 REGRESSION_SEEDS = {
+    "victim_is_emptied_before_an_ending_node": 2000005290,
+    "firm_and_reclaimable_node_of_an_ending_pilot": 2000014883,
+    "request_before_a_labelled_reservation": 2000005763,
+    "short_request_beside_a_maintenance_window": 2000012136,
+    "job_is_preempted_for_slow_nodes_of_one_rack": 2000013740,
+    "charge_of_an_urgent_pilot_that_grows": 2000011631,
+    "resize_counts_a_disconnected_node": 2000012654,
+    "minimum_is_moved_to_spare_a_preemptible_job": 2000006214,
+    "silent_node_of_a_preemptible_job": 2000005071,
+    "request_waits_too_long_to_spare_a_job": 2000005774,
+    "resize_until_the_end_of_its_pilot": 2000003888,
+    "job_fits_on_the_nodes_of_one_that_is_queued_again": 2000001869,
+    "resize_keeps_a_node_that_a_pending_request_needs": 2471000391,
+    "windows_at_different_times_of_a_reservation": 1471001238,
     "alternating_plans": 69185,
     "overbooked_reservation": 28360,
     "displaced_by_a_reservation": 24313,
@@ -87,6 +119,14 @@ REGRESSION_SEEDS = {
     "growth_outlasts_two_failovers": 21004263,
     "job_starts_beside_a_reservation_that_is_in_use": 23005144,
     "later_job_keeps_a_node_emptied_for_growth": 700669103,
+    "loan_beside_a_node_emptied_for_growth": 838736568,
+    "silent_node_of_a_cancelled_run": 810001325,
+    "higher_priority_booked_on_late_nodes": 810003752,
+    "freed_node_beside_a_slow_victim": 820001518,
+    "growth_shortly_before_a_planned_start": 820001431,
+    "growth_of_a_pilot_whose_end_starts_the_head": 1000000960,
+    "immediate_request_after_a_reserved_one_on_scarce_nodes": 1000004894,
+    "dry_run_after_a_reserved_request_on_scarce_nodes": 1000004904,
 }
 
 
@@ -95,9 +135,21 @@ def test_oracle_finds_no_fault_in_a_rare_situation(seed):
     assert not run_seed(seed).violations
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loan brings the recipient to its max_nodes")
-def test_loan_displaces_no_node_that_is_emptied_for_growth():
-    assert not run_seed(838736568).violations
+OPEN_SEEDS = {
+    1471001458: "needless_delay",
+    1472000257: "needless_delay",
+    3471001290: "dry_run",
+    3138998792: "reservation_broken",
+}
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
+@pytest.mark.parametrize(("seed", "check"), OPEN_SEEDS.items())
+def test_oracle_finds_no_fault_in_an_open_issue(seed, check):
+    violations = run_seed(seed).violations
+    if violations.keys() - {check}:
+        pytest.fail(str(violations))
+    assert not violations
 
 
 def test_trace_is_independent_of_the_hash_seed():

@@ -5,7 +5,10 @@ import random
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from nodelease.config import Policy
+from nodelease.protocol.maintenance import MaintenanceSpec
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import NodeDescription
 from nodelease.protocol.resources import (
@@ -14,6 +17,8 @@ from nodelease.protocol.resources import (
     PilotResize,
     PilotSpec,
     ReservationSpec,
+    UrgentPilotSpec,
+    UrgentResize,
     UrgentSpec,
 )
 
@@ -23,6 +28,9 @@ FEATURES = (
     *("jobs", "loans", "headroom", "reservations", "drains", "resizes", "cancellations", "extensions"),
     *("failovers", "faults", "slow_nodes", "proposals", "slow_pilots"),
 )
+FIRST_POLICY_SEED = 10**9  # From it on, seeds also have maintenance windows, fair share and preferred labels.
+FIRST_URGENT_WORK_SEED = 2 * 10**9  # From it on: urgent pilots, preemptible jobs and partial releases.
+FIRST_DEFAULT_POLICY_SEED = 3 * 10**9  # From it on, every seed has fair share, as the default policy does.
 START_TIME_S = 1000.0
 SLOT_COUNT = 2
 LARGE_MEMORY_MB = 4000
@@ -67,6 +75,9 @@ def generate_traffic(seed, excluded_features=()):
 class _Generator:
     def __init__(self, seed, excluded_features):
         self.random = random.Random(seed)
+        self.has_urgent_work = seed >= FIRST_URGENT_WORK_SEED
+        self.has_policies = seed >= FIRST_POLICY_SEED and not (self.has_urgent_work and seed % 4)
+        self.has_fair_share = self.has_policies or seed >= FIRST_DEFAULT_POLICY_SEED
         probability = self.random.choice((0.25, 0.5, 0.8))
         drawn = [name for name in FEATURES if self.random.random() < probability + 0.2 * (name == "jobs")]
         self.features = [name for name in drawn if name not in excluded_features]
@@ -84,6 +95,7 @@ class _Generator:
             lends_nodes="loans" in self.features,
             reclaim_grace_s=choice((0.0, 10.0, 30.0)),
             idle_release_s=20.0,
+            fair_share_half_life_s=600.0 if self.has_fair_share else 0.0,
         )
         for _ in range(self.random.randint(1, 3)):
             self.add_pilot()
@@ -99,6 +111,10 @@ class _Generator:
             self.add_failover: 1.5 * ("failovers" in self.features),
             self.add_fault: 1.5 * ("faults" in self.features),
         }
+        if self.has_urgent_work:
+            weights |= {self.add_urgent_pilot: 1.5, self.add_urgent_resize: 1.5}
+        if self.has_policies:
+            weights[self.add_maintenance] = 2.5
         for add in self.random.choices(list(weights), weights.values(), k=self.random.randint(5, 16)):
             self.time_s += self.draw_delay()
             add()
@@ -135,6 +151,8 @@ class _Generator:
         limit = len(descriptions)
         if "same_label" in field_names and self.draw_feature("same_label", 0.25):
             fields["same_label"], limit = "rack", min(limit, 4)
+        elif "same_label" in field_names and self.has_policies and self.serial_number % 2:
+            fields["prefer_label"] = "rack"
         limit = self.random.choice((limit // 3, limit // 2, limit // 2, limit, limit, limit + 1))
         return fields | {"nodes": self.random.randint(1, max(1, limit))}
 
@@ -175,6 +193,44 @@ class _Generator:
         if self.draw_feature("cancellations", 0.2):
             self.add_operation(self.draw_delay() + choice((0, 100)), "stop_pilot", spec.name)
 
+    def draw_deadline(self):
+        deadline_s = self.random.choice((5, 30, 120))
+        grace_s = self.random.choice((None, 0, deadline_s / 2))
+        return {
+            "id": self.create_id("u"),
+            "deadline_s": deadline_s,
+            "grace_s": grace_s,
+            "priority": self.draw_priority(),
+        }
+
+    def add_urgent_pilot(self):
+        choice = self.random.choice
+        self.pilot_count += 1
+        fields = self.draw_constraints() | self.draw_deadline()
+        spec = UrgentPilotSpec(
+            name=f"p{self.pilot_count}",
+            min_nodes=self.random.randint(1, fields["nodes"]) if self.draw_feature("min_nodes", 0.3) else 0,
+            max_nodes=choice((None, fields["nodes"] + 2)),
+            walltime_s=choice((40, 150)),
+            **fields,
+        )
+        model = PilotModel(
+            choice((0, 100, 100)), choice((math.inf, 5.0)), 0.0, self.draw_feature("proposals", 0.5)
+        )
+        self.add_operation(0, "start_urgent_pilot", spec, choice(USERS), model)
+        if self.draw_feature("cancellations", 0.3):
+            self.add_operation(self.draw_delay(), "stop_pilot", spec.name)
+
+    def add_urgent_resize(self):
+        node_count = self.random.randint(1, len(self.nodes) * 2 // 3)
+        resize = UrgentResize(
+            name=self.draw_pilot_name(),
+            nodes=node_count,
+            max_nodes=node_count + self.random.choice((0, 3)),
+            **self.draw_deadline(),
+        )
+        self.add_operation(0, "resize_urgent_pilot", resize)
+
     def add_request(self, delay_s=0.0, user=None, fields=None):
         choice = self.random.choice
         fields = fields or self.draw_constraints("gpus", "same_label")
@@ -196,6 +252,8 @@ class _Generator:
         )
         self.add_operation(delay_s, "request_urgent", spec, user or choice(USERS), self.draw_run_time(spec))
         self.add_run_changes(delay_s, f"urgent:{spec.id}", spec)
+        if self.has_urgent_work and self.draw_feature("cancellations", 0.5):
+            self.add_operation(delay_s + self.draw_delay(), "release_last_node", f"urgent:{spec.id}")
 
     def add_job(self):
         spec = JobSpec(
@@ -205,6 +263,8 @@ class _Generator:
             priority=self.draw_priority(),
             **self.draw_constraints("gpus", "same_label"),
         )
+        if self.has_urgent_work and self.random.random() < 0.5:
+            spec = replace(spec, is_preemptible=True, notice_s=self.random.choice((0, 0, 10)))
         self.add_operation(
             0, "submit_job", spec, self.random.choice((*USERS, "root")), self.draw_run_time(spec)
         )
@@ -262,6 +322,18 @@ class _Generator:
         self.add_operation(
             self.draw_delay() + self.random.choice((0, 60)), "resume_nodes", NodeSelection(nodes=names)
         )
+
+    def add_maintenance(self):
+        choice, names = self.random.choice, [node.name for node in self.nodes]
+        spec = MaintenanceSpec(
+            name=self.create_id("m"),
+            nodes=choice((self.draw_node_names(), names[:4], names)),
+            start_time=self.time_s + choice((0, 10, 40, 100, 250)),
+            duration_s=choice((20, 100)),
+        )
+        self.add_operation(0, "create_maintenance", spec)
+        if self.draw_feature("cancellations", 0.3):
+            self.add_operation(self.draw_delay(), "delete_maintenance", spec.name)
 
     def add_failover(self):
         choice = self.random.choice

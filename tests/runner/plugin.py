@@ -1,6 +1,7 @@
-"""The pytest hooks that select a suite, share out the cores and end leftover processes."""
+"""The pytest hooks that select a suite and a seed, share out the cores and end leftover processes."""
 
 import os
+import random
 import shutil
 import signal
 import tempfile
@@ -17,6 +18,7 @@ RUN_VARIABLE = "NODELEASE_TEST_RUN"  # The run's directory of locks. It marks ev
 
 def pytest_addoption(parser):
     parser.addoption("--suite", choices=SUITES, help="default: quick, or all tests in the given paths")
+    parser.addoption("--seed", type=int, default=0, help="of `random`, Hypothesis and the workers' hashes")
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -24,12 +26,17 @@ def pytest_xdist_auto_num_workers():
     return len(list_slots())
 
 
+@pytest.hookimpl(tryfirst=True)  # Before the plugin of Hypothesis reads its option.
 def pytest_configure(config):
+    config.option.hypothesis_seed = str(seed := config.getoption("seed"))
     if config.getoption("suite") in ("ci", "release"):
         config.pluginmanager.register(SkipPlugin())
     if hasattr(config, "workerinput"):
         config.pluginmanager.register(CorePlugin(os.environ[RUN_VARIABLE]))
+        os.environ.pop("PYTHONHASHSEED", None)  # Tested processes must agree although their hashes differ.
         return
+    if config.getoption("numprocesses", None) and config.getoption("suite") != "release":
+        os.environ["PYTHONHASHSEED"] = str(seed)
     os.environ[RUN_VARIABLE] = directory = tempfile.mkdtemp(prefix="nodelease-tests-")
     config.add_cleanup(lambda: shutil.rmtree(directory))
     # A shell starts a background job with SIGINT ignored, which the tested commands would inherit.
@@ -45,6 +52,8 @@ def pytest_collection_modifyitems(config, items):
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item):
     require_strict_xfail(item)
+    is_release = item.get_closest_marker("release")
+    random.seed(None if is_release else f"{item.config.getoption('seed')} {item.path.name} {item.name}")
 
 
 @pytest.hookimpl(trylast=True)

@@ -8,6 +8,7 @@ SUITES = ("quick", "ci", "release")
 # Their tests need root and the programs that .ci/run installs.
 SLOW_PREFIXES = ("tests/reproductions/", "tests/peers/")
 RELEASE_PREFIXES = ("tests/fault_harness/", "tests/operations/")
+SLOW_TIMEOUT_S = 900  # A batch of seeds takes one minute on an idle core, and up to five on a shared one.
 
 
 def find_suite(item):
@@ -28,6 +29,8 @@ def select_suite(config, items, suite):
         item_suite = find_suite(item)
         if item_suite != "quick":
             item.add_marker(pytest.mark.slow if item_suite == "ci" else pytest.mark.release)
+        if item_suite == "ci" and not item.get_closest_marker("timeout"):
+            item.add_marker(pytest.mark.timeout(SLOW_TIMEOUT_S))
         is_selected = suite in (None, item_suite) or (suite, item_suite) == ("ci", "quick")
         (selected if is_selected else deselected).append(item)
     config.hook.pytest_deselected(items=deselected)

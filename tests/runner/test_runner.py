@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import subprocess
 import sys
 from itertools import combinations
@@ -19,6 +20,7 @@ markers =
     optional_kernel_feature
     release
     slow
+    timeout
 """
 # The verdict is the same on every host, because the workers see 8 cores that the kernel does not know.
 SIMULATED_CORES = """
@@ -184,3 +186,35 @@ def test_release(): pass
 
     suites = [list_passed_tests(suite) for suite in ("quick", "ci", "release")]
     assert suites == [["quick"], ["quick", "slow"], ["release"]]
+
+
+@pytest.mark.slow
+def test_random_values_depend_only_on_the_seed(run_pytest, tmp_path):
+    source = """
+import json, os, random
+from pathlib import Path
+from hypothesis import given, strategies
+from tests.hypothesis_settings import UNTIMED_SETTINGS
+
+def test_record():
+    examples = []
+    UNTIMED_SETTINGS(given(strategies.integers())(lambda value: examples.append(value)))()
+    Path("values.json").write_text(json.dumps([examples, random.random(), hash("text")]))
+    assert "PYTHONHASHSEED" not in os.environ
+"""
+
+    def record_values(*options):
+        exit_code, output = run_pytest(source, "-n1", "-p", "_hypothesis_pytestplugin", *options)
+        assert exit_code == 0, output
+        return read_records(tmp_path)[0]
+
+    values = record_values()
+    assert record_values() == values
+    assert all(first != second for first, second in zip(values, record_values("--seed=1"), strict=True))
+
+
+@pytest.mark.release
+@pytest.mark.timeout(1800)
+def test_property_tests_pass_with_a_fresh_seed():
+    argv = [sys.executable, "-m", "pytest", "--suite=ci", "-n1", "-m", "hypothesis"]
+    subprocess.run([*argv, f"--seed={random.randrange(2**32)}"], cwd=ROOT, check=True)

@@ -112,10 +112,10 @@ class Cluster:
     def view(self):
         return LedgerView(self.scheduler.ledger, 0.0)
 
-    def elect_leader(self, clock_id=0):
+    def elect_leader(self, clock_id=0, **options):
         """Start a new term from the stored records alone."""
         self.scheduler = DirectScheduler(
-            self.config, next(self._terms), decode_records(self.store), self.now_s, clock_id
+            self.config, next(self._terms), decode_records(self.store), self.now_s, clock_id, **options
         )
         for name in self.agents:
             self.connect_agent(name)

@@ -1,5 +1,6 @@
 """An `AgentTable` and its `TableLink`, joined by the wire encoding."""
 
+import itertools
 import math
 import random
 
@@ -16,7 +17,9 @@ from nodelease.protocol.node import (
     PendingExit,
     Probe,
     ProbeUnacknowledged,
+    ProgramQuery,
     RankCommand,
+    RankUsage,
     RenewNode,
     Revoke,
     RevokedLog,
@@ -40,6 +43,7 @@ CHANGED_FIELDS = {
     "end_reason": "end_time",
     "revoked_logs": (RevokedLog(1, True, ""),),
     "pending_exit": PendingExit(0, ""),
+    "usage": RankUsage(10, 1),
 }
 
 
@@ -66,6 +70,7 @@ class Site:
 
     def __init__(self, agent_count=1):
         self.now_s, self.received, self.closed_names, self._uplink = START_S, [], [], []
+        self.set_count = 0
         self.table = AgentTable(self._uplink.append, lambda: self.now_s)
         self.link = TableLink(self.send, lambda: None, self)
         self.agents = [Agent(index) for index in range(agent_count)]
@@ -80,8 +85,10 @@ class Site:
     def handle_message(self, connection, message):
         assert message == HELLO
 
-    def handle_agent_messages(self, names, message, expired_epoch):
-        self.received += [(names, message, expired_epoch)] if names else []
+    def handle_agent_messages(self, names, message, expired_epoch, variants):
+        self.set_count += 1
+        for report, group in itertools.groupby(names, lambda name: variants.get(name, message)):
+            self.received.append((list(group), report, expired_epoch))
 
     def handle_heartbeats(self, names, term):
         self.received += [(names, "heartbeat", term)] if names else []
@@ -134,6 +141,16 @@ def test_equal_reports_form_one_set_whatever_the_agents_clocks():
     ]
 
 
+@pytest.mark.parametrize(("field_name", "set_count"), [("log_bytes", 1), ("exit_code", 1), ("epoch", 20)])
+def test_reports_that_differ_only_in_a_nodes_own_fields_form_one_set(field_name, set_count):
+    site = Site(20)
+    for index, agent in enumerate(site.agents):
+        site.table.handle_agent_message(agent, replace(REPORT, **{field_name: index}))
+    site.transfer_frames()
+    assert [getattr(report, field_name) for report in site.list_reports()] == list(range(20))
+    assert site.set_count == set_count
+
+
 def test_table_reports_an_unacknowledged_probe():
     site, probe = Site(), Probe(nonce=5.0, ack_timeout_s=0.1)
     site.link.agents[0].send_probe(probe)
@@ -180,8 +197,31 @@ def test_report_counts_only_for_the_present_term_and_after_its_announcement(anno
     site.send(replace(AUTHORITY, term=2))
     if announced_term == 2:
         site.send_terms(LeaderAnnouncement(2))
-    site.send_reports(REPORT, replace(REPORT, term=2))
-    assert [report.term for report in site.list_reports()] == [2] * (announced_term == 2)
+    site.send_reports(REPORT, replace(REPORT, term=2, epoch=8), REPORT)
+    site.transfer_frames(has_heartbeats=True)
+    assert site.list_reports() == [replace(SHARED_REPORT, term=2, epoch=8)] * (announced_term == 2)
+
+
+@pytest.mark.parametrize("unsent_report", [HEARTBEAT, replace(REPORT, epoch=8)], ids=["heartbeat", "change"])
+def test_unsent_report_does_not_count_for_the_next_term(unsent_report):
+    site = Site()
+    site.send_reports(REPORT)
+    site.table.handle_agent_message(site.agents[0], unsent_report)
+    site.send(replace(AUTHORITY, term=2))
+    site.transfer_frames(has_heartbeats=True)
+    assert site.list_reports() == [SHARED_REPORT]
+
+
+@pytest.mark.parametrize(
+    ("probe", "has_heartbeat"), [(Probe(), False), (Probe(ProgramQuery(1, "user", "true", "/", None)), True)]
+)
+def test_earlier_heartbeat_does_not_answer_a_probe(probe, has_heartbeat):
+    """`REPORT` has no nonce, so the leader could not tell that its heartbeat precedes the probe."""
+    site = Site()
+    site.send_reports(REPORT, HEARTBEAT)
+    site.send_terms(probe)
+    site.transfer_frames(has_heartbeats=True)
+    assert site.list_reports() == [SHARED_REPORT] + ["heartbeat"] * has_heartbeat
 
 
 @pytest.mark.parametrize("seed", range(10))

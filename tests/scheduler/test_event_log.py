@@ -14,8 +14,9 @@ from nodelease.directory_markers import write_site_id
 from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import NodeleaseError, NotFoundError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
-from nodelease.protocol.resources import NodeSelection
+from nodelease.protocol.resources import NodeSelection, PilotResize
 from nodelease.scheduler import pacing
+from nodelease.scheduler.event_time import record_failover_shift
 from nodelease.scheduler.events import archive
 from nodelease.scheduler.events import log as event_log
 from nodelease.scheduler.events.log import EventLog
@@ -26,17 +27,19 @@ from nodelease.scheduler.records import decode_records
 from nodelease.simulation.direct_scheduler import DirectScheduler
 from tests.scheduler import harness
 from tests.scheduler.harness import Cluster
+from tests.scheduler.test_urgent_pilots import PilotCluster
 
 KEPT_EVENT_COUNT = 8
 
 
 class LoggedCluster(Cluster):
+    wall_offset_s = 0.0
+
     def __init__(self, monkeypatch, archive_directory):
         super().__init__(6, history_event_count=KEPT_EVENT_COUNT)
         self.config = replace(self.config, archive_directory=archive_directory and str(archive_directory))
         if archive_directory and archive_directory.exists():
             write_site_id([archive_directory])
-        self.wall_offset_s = 0.0
         self.segment_values = {}  # The keys of the store that are no records.
         clock = types.SimpleNamespace(
             **vars(event_log.time) | {"time": lambda: self.now_s + self.wall_offset_s}
@@ -46,14 +49,19 @@ class LoggedCluster(Cluster):
         self.samples = []  # (time, owner by node)
         self.start_term()
 
-    def start_term(self, clock_id=0):
+    def start_term(self, clock_id=None):
         async def commit():
             self.advance_time(0)
 
-        self.elect_leader(clock_id)
+        self.elect_leader(self.scheduler.ledger.clock_id if clock_id is None else clock_id)
         self.log = EventLog(self.scheduler.ledger, self, lambda: self.now_s, commit)
         asyncio.run(self.log.load_checkpoint(decode_records))
         self.advance_time(0)
+
+    def connect_agent(self, name):
+        """It precedes the first commit of a term."""
+        record_failover_shift(self.scheduler.ledger, self.wall_offset_s)
+        super().connect_agent(name)
 
     async def get_prefix(self, prefix):
         values = self.store | self.segment_values
@@ -378,3 +386,111 @@ def test_removed_node_keeps_its_archived_owners(monkeypatch, tmp_path):
     assert asyncio.run(cluster.log.get_node_history("n00", None)).ownerships == expected
     with pytest.raises(NotFoundError):
         asyncio.run(cluster.log.get_node_history("unknown", None))
+
+
+def test_stall_between_the_readings_of_two_clocks_shifts_no_event(monkeypatch):
+    cluster = LoggedCluster(monkeypatch, None)
+    cluster.start_pilot("tomo", 6)
+    expected_events = asyncio.run(cluster.log.list_events(0, 100, None))
+    stalls_s = [0.06]
+
+    def read_unix_time_and_stall():
+        unix_time = cluster.now_s
+        cluster.now_s += stalls_s.pop() if stalls_s else 0.0
+        return unix_time
+
+    monkeypatch.setattr(event_log.time, "time", read_unix_time_and_stall)
+    assert asyncio.run(cluster.log.list_events(0, 100, None)) == expected_events
+    assert expected_events and not stalls_s
+
+
+@pytest.mark.parametrize("shift_s", [0.03, -0.03, 0.6, -0.6])
+def test_failovers_that_shift_cluster_time_move_no_event_and_no_ownership(monkeypatch, tmp_path, shift_s):
+    def read_log():
+        events = asyncio.run(cluster.log.list_events(0, 10_000, None))
+        return events, asyncio.run(cluster.log.get_node_history("n00", None)).ownerships
+
+    cluster = LoggedCluster(monkeypatch, tmp_path)
+    cluster.run_workload(3)
+    for _ in range(4):
+        expected_events, expected_ownerships = read_log()
+        cluster.wall_offset_s -= shift_s  # The next leader's cluster time is ahead by `shift_s`.
+        cluster.start_term()
+        events, ownerships = read_log()
+        assert (events[: len(expected_events)], ownerships) == (expected_events, expected_ownerships)
+        sent_time = cluster.now_s + cluster.wall_offset_s
+        run_id = cluster.request_urgent(6)
+        assert read_log()[0][len(events)].time == pytest.approx(sent_time, abs=0.001)
+        cluster.sample_owners()
+        cluster.finish_run(run_id)
+        cluster.sample_owners()
+        while asyncio.run(cluster.log.seal_segment()):
+            pass
+
+
+class LoggedPilotCluster(LoggedCluster, PilotCluster):
+    pass
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_history_of_a_node_that_its_pilot_keeps_has_ends_and_one_epoch(monkeypatch, tmp_path, is_sealed):
+    cluster, times_s = LoggedPilotCluster(monkeypatch, tmp_path), []
+    cluster.start_pilot("scan", 2)
+    names = cluster.list_nodes_of("pilot:scan")
+    for request_id in ("first", "second", None):
+        cluster.advance_time(5)
+        times_s.append(cluster.now_s - 1)
+        if request_id:
+            cluster.resize_urgent("scan", 2, id=request_id)
+    cluster.scheduler.resize_pilot(cluster.scheduler.get_pilot("scan"), PilotResize(nodes=1), cluster.now_s)
+    cluster.advance_time(0)
+    name = next(e for e in cluster.scheduler.ledger.events if e.detail == "no longer urgent").nodes[0]
+    assert name in names
+    while is_sealed and asyncio.run(cluster.log.seal_segment()):
+        pass
+
+    owners = ["pilot:scan", "urgent:first", "urgent:second", "pilot:scan"]
+    ownerships = asyncio.run(cluster.log.get_node_history(name, None)).ownerships
+    assert [(o.owner, o.epoch) for o in ownerships] == [(owner, ownerships[0].epoch) for owner in owners]
+    for former, latter in itertools.pairwise(ownerships):
+        assert (former.end_time, former.end_reason) == (latter.start_time, latter.start_reason)
+    assert [asyncio.run(cluster.log.get_node_history(name, t)).owner for t in times_s] == owners[:3]
+
+
+@pytest.mark.parametrize("request_count", [0, 3])
+@pytest.mark.parametrize(
+    ("error_s", "counted_s"),
+    [(-50_000, 0), (50_000, 50_100), (50_000, 100), (-50_000, 100), (0, 100), (0, 0)],
+)
+def test_wrong_wall_clock_after_an_outage_moves_no_earlier_time(
+    monkeypatch, tmp_path, error_s, counted_s, request_count
+):
+    """Cluster time counts `counted_s` of an outage of 100 s. The error is corrected after some requests."""
+
+    def read_log(until):
+        events = asyncio.run(cluster.log.list_events(0, 10_000, None))
+        usage = asyncio.run(cluster.log.get_usage(until - 50, until, None))
+        allocations = asyncio.run(cluster.log.list_charged_allocations(until - 50, until, 0, None))
+        return [event for event in events if event.time <= until], usage, allocations
+
+    cluster, expected_logs, samples = LoggedCluster(monkeypatch, tmp_path), {}, []
+    cluster.wall_offset_s = 1e6
+    cluster.start_term()
+    cluster.start_pilot("tomo", 6, walltime_s=1e6)
+    for clock_id in (8, 9, None):
+        cluster.run_requests(3)
+        samples += [(time_s + cluster.wall_offset_s, owners) for time_s, owners in cluster.samples]
+        cluster.samples.clear()
+        for unix_time, owners in samples:
+            histories = {name: asyncio.run(cluster.log.get_node_history(name, unix_time)) for name in owners}
+            assert {name: history.owner for name, history in histories.items()} == owners
+            assert all(unix_time - 400 < h.ownerships[0].start_time <= unix_time for h in histories.values())
+        assert {until: read_log(until) for until in expected_logs} == expected_logs
+        expected_logs[samples[-1][0]] = read_log(samples[-1][0])
+        if clock_id is not None:
+            cluster.now_s += counted_s
+            cluster.wall_offset_s += 100 - counted_s + error_s
+            cluster.start_term(clock_id)
+            cluster.run_requests(request_count)
+            cluster.wall_offset_s -= error_s
+    assert all(usage.users and allocations for _, usage, allocations in expected_logs.values())

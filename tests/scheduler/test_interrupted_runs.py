@@ -1,10 +1,16 @@
 """The result of a run whose walltime's warning has reached other processes than its main ones."""
 
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
 import msgspec
 import pytest
 
-from nodelease.protocol.resources import Job
+from nodelease.protocol.resources import Job, Principal
+from nodelease.scheduler.api import routes
+from nodelease.scheduler.api.overview_routes import OverviewRoutes
 from tests.scheduler import test_supervision
+from tests.scheduler.test_status_statements import create_call
 
 cluster = test_supervision.cluster
 
@@ -28,6 +34,26 @@ def test_one_interrupted_rank_decides_the_state_also_after_an_election(cluster, 
     assert job.state == expected_state
     assert [(rank.exit_code, rank.reason) for rank in job.ranks] == [(0, "killed"), (exit_code, None)]
     assert expected_state in [event.kind for event in cluster.scheduler.ledger.events]
+
+
+@pytest.mark.parametrize("kind", ["job", "urgent"])
+def test_overview_and_replay_have_a_state_that_release_0_5_0_decodes(cluster, kind, monkeypatch):
+    run_id, [name] = cluster.start_run(kind, 1)
+    send_report(cluster, name, exit_code=0, is_interrupted=True)
+    cluster.run_for(1)
+    [run] = cluster.scheduler.ledger.runs.values()
+    call = create_call(cluster, Principal(run.record.user, "admin"), target=Mock(call_id="retry"))
+    call.leader.wait_until = AsyncMock()
+    monkeypatch.setattr(routes, "wait_for_entry", AsyncMock(return_value=None))
+    monkeypatch.setattr(routes, "_admit_run", Mock())
+    call.scheduler = Mock(wraps=cluster.scheduler, ledger=cluster.scheduler.ledger)
+    call.scheduler.submit_job.return_value = call.scheduler.request_urgent.return_value = run
+
+    overview = asyncio.run(OverviewRoutes().get_overview(call))
+    submit_run = routes._submit_job if kind == "job" else routes._request_urgent
+    answer = asyncio.run(submit_run(call, Mock(id=run_id)))
+    bodies = msgspec.to_builtins([*overview.jobs, *overview.requests, answer])
+    assert [(body["state"], body["is_interrupted"]) for body in bodies] == [("failed", True)] * 2
 
 
 def test_node_that_has_run_only_steps_reports_the_interruption_with_its_proof(cluster):

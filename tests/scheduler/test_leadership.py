@@ -6,10 +6,11 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from nodelease.scheduler.leadership.call_history import LOSS_MEMORY_S
 from nodelease.scheduler.leadership.decision import LeadershipDecision
 from nodelease.scheduler.leadership.disks import HOLD_DOWN_S, DiskComparison, SyncTotals
 from nodelease.scheduler.leadership.ranking import rank_replicas
-from nodelease.scheduler.leadership.reports import CallFailure, PeerCounts, ReplicaReport
+from nodelease.scheduler.leadership.reports import LOSSY_CALL, CallFailure, PeerCounts, ReplicaReport
 
 STALL, REFUSAL = CallFailure("stalls", is_stall=True), CallFailure("refused")
 
@@ -128,6 +129,35 @@ def test_time_of_resignation(counts, options, expected_time_s):
     assert find_resignation_time(counts, **options)[0] == expected_time_s
 
 
+DELAYING = replace(REFUSAL, delays_client=True)
+
+
+@pytest.mark.parametrize(
+    ("calls_of_b", "calls_of_c", "expected_successor"),
+    [
+        pytest.param({"a": DELAYING}, {"a": REFUSAL}, "b", id="broken_path"),
+        pytest.param({"a": DELAYING}, {"a": REFUSAL, "b": STALL}, "c", id="lossy_rival"),
+        pytest.param({"a": DELAYING, "c": STALL}, {"a": REFUSAL, "b": STALL}, None, id="all_lossy"),
+        pytest.param({"a": REFUSAL}, {"a": REFUSAL}, None, id="no_client"),
+        pytest.param({"a": DELAYING}, {"a": STALL}, None, id="perhaps_busy"),
+        pytest.param({"a": DELAYING}, {"a": None}, None, id="fault_of_one_caller"),
+    ],
+)
+def test_waiting_client_ends_the_confirmation_of_a_broken_path(calls_of_b, calls_of_c, expected_successor):
+    decision = LeadershipDecision("a")
+    decision.set_role("leader")
+    for name in "bc":
+        decision.record_call(name, None)
+    for now_s in (0.0, 0.1):
+        report = ReplicaReport(now_s, can_lead=True, has_resigned=True)
+        reports = {"b": replace(report, calls=calls_of_b), "c": replace(report, calls=calls_of_c)}
+        decision.record_reports(reports, now_s)
+    decision.start_measurement(0.1)
+    decision.finish_measurement(PeerCounts(0, 0))
+    resignation = decision.compare_replicas(0.1)
+    assert (resignation and resignation.successor) == expected_successor
+
+
 def test_long_commits_need_a_rival_that_has_measured_since_they_were_noticed():
     decision = LeadershipDecision("a")
     decision.set_role("leader")
@@ -159,6 +189,12 @@ def test_relay_is_published_at_once_and_expires():
     decision.record_relay("a", 0)
     assert decision.has_news
     assert [decision.take_report(now_s).relay_target for now_s in (0, 2, 4)] == ["a", "a", ""]
+
+
+@pytest.mark.parametrize(("failure", "expected_names"), [(LOSSY_CALL, ["c"]), (REFUSAL, []), (STALL, [])])
+def test_replica_without_a_report_is_named_only_for_a_lossy_path(failure, expected_names):
+    _, decision = find_resignation_time({}, calls={"a": None, "c": failure})
+    assert [name for name, _ in decision.faults] == expected_names
 
 
 def test_report_of_a_dead_replica_expires():
@@ -239,3 +275,61 @@ def test_restarted_or_silent_member_is_neither_slow_nor_a_successor():
     comparison = compare_disks(4 * [(0.4, 0.4, 0.001)])
     comparison.record_totals({"a": SyncTotals(2, 5), "b": SyncTotals(0.001, 1)})
     assert (comparison.list_slow_members(), comparison.select_successor("a", 0)) == ([], None)
+
+
+def test_equal_loss_on_all_paths_deposes_no_leader():
+    """For 10 minutes, a client waits and each call fails with the same probability."""
+    decision, generator = LeadershipDecision("a"), random.Random(0)
+    decision.set_role("leader")
+    for index in range(600):
+        now_s, failures = float(index), generator.choices([DELAYING, None], [1, 4], k=6)
+        for name in "bc":
+            decision.record_call(name, failures.pop())
+        report = ReplicaReport(now_s, can_lead=True, answered_times_s={"a": now_s})
+        reports = {
+            name: replace(report, calls={"a": failures.pop(), other: failures.pop()})
+            for name, other in ("bc", "cb")
+        }
+        decision.record_reports(reports, now_s)
+        decision.start_measurement(now_s)
+        decision.finish_measurement(PeerCounts(0, 0))
+        assert decision.compare_replicas(now_s) is None
+
+
+ALL_PATHS = ("ab", "cb", "ba", "ca")  # Each is a caller and its callee.
+
+
+@pytest.mark.parametrize("relay_target", ["", "a"])
+@pytest.mark.parametrize(
+    ("paths", "failure", "failure_times_s", "broken_at_s", "expected_delay_s"),
+    [
+        pytest.param(ALL_PATHS, REFUSAL, (5, 8, 11), 20, 2, id="shared_loss"),
+        pytest.param(ALL_PATHS, REFUSAL, (5, 8, 11), 20 + LOSS_MEMORY_S, 0, id="former_loss"),
+        pytest.param(ALL_PATHS, REFUSAL, (5, 8), 20, 0, id="two_restarts_of_each"),
+        pytest.param(("ab", "cb"), REFUSAL, (5, 8, 11), 20, 0, id="formerly_lossy_rival"),
+        pytest.param(("ab", "ba", "ca"), REFUSAL, (5, 8, 11), 20, 0, id="lossy_leader"),
+        pytest.param(("cb", "ca"), REFUSAL, (5, 8, 11), 20, 0, id="lossy_third_replica"),
+        pytest.param(ALL_PATHS, REFUSAL, range(5, 12), 20, 0, id="repaired_paths"),
+        pytest.param(ALL_PATHS, STALL, (5, 8, 11), 20, 0, id="pauses"),
+    ],
+)
+def test_only_a_shared_loss_waits_for_the_confirmation_of_a_broken_path(
+    paths, failure, failure_times_s, broken_at_s, expected_delay_s, relay_target
+):
+    """The calls on `paths` fail at `failure_times_s`. The leader is a, and the only rival is b."""
+    decision = LeadershipDecision("a")
+    decision.set_role("leader")
+    for now_s in range(int(broken_at_s) + 10):
+        failures = dict.fromkeys(paths, failure) if now_s in failure_times_s else {}
+        if now_s >= broken_at_s:
+            failures = dict.fromkeys(("ba", "ca"), DELAYING)
+        report = ReplicaReport(now_s, answered_times_s={"a": now_s}, relay_target=relay_target)
+        decision.record_call("b", failures.get("ab"))
+        rival = replace(report, can_lead=True, calls={"a": failures.get("ba")})
+        third = replace(report, calls={"a": failures.get("ca"), "b": failures.get("cb")})
+        decision.record_reports({"b": rival, "c": third}, now_s)
+        decision.start_measurement(now_s)
+        decision.finish_measurement(PeerCounts(0, 0))
+        if now_s >= broken_at_s and decision.compare_replicas(now_s):
+            break
+    assert now_s - broken_at_s == expected_delay_s

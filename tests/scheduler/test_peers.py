@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from nodelease.protocol.allocation import PilotHello, Renew
 from nodelease.protocol.message import LeaderAnnouncement
-from nodelease.protocol.node import AgentHello, NodeDescription, RenewNode
+from nodelease.protocol.node import AgentHello, NodeDescription, ProgramAnswer, RenewNode
 from nodelease.protocol.resources import Principal, UrgentSpec
 from nodelease.scheduler.agents.messages import AgentOpened
 from nodelease.scheduler.core import Scheduler
@@ -16,7 +16,7 @@ from nodelease.scheduler.service import peers as peers_module
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.ledger_codec import LedgerCodec
 from nodelease.scheduler.service.peers import Peers
-from nodelease.scheduler.service.table_links import TableLink
+from nodelease.scheduler.service.table_links import LocalTable, TableLink
 from nodelease.transport.connection import Connection
 from nodelease.transport.tls import Identity
 from tests.scheduler.harness import COMMAND, DESCRIPTION, Cluster
@@ -39,6 +39,21 @@ def test_later_connection_of_an_agent_stays_whichever_hello_arrives_first(hello_
         hello = AgentHello(f"boot{index}", NodeDescription("", 1))
         peers.select_handler(identity).on_message(connections[index], hello)
     assert [connection.close.called for connection in connections] == [True, False]
+
+
+def test_equal_answers_of_one_iteration_reach_the_leader_as_one_set():
+    receiver, callbacks, names = Mock(), [], ["node0", "node1", "node2"]
+    table = LocalTable(receiver, lambda: 0.0, callbacks.append)
+    connections = [Mock(peer=Identity("agent", name), serial_number=i) for i, name in enumerate(names)]
+    for connection in connections:
+        table.handle_message(connection, AgentHello("boot", NodeDescription("", 1)))
+    for query_id in (1, 2):
+        for connection in connections:
+            table.handle_message(connection, ProgramAnswer(query_id, ""))
+        callbacks.pop()()
+    assert callbacks == []
+    calls = [call.args for call in receiver.handle_agent_messages.call_args_list]
+    assert calls == [(names, ProgramAnswer(query_id, ""), 0, {}) for query_id in (1, 2)]
 
 
 class Failover:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from nodelease.config import Pool
 from nodelease.protocol.allocation import Release, Renew
 from nodelease.protocol.errors import ConflictError, InvalidInputError
+from nodelease.protocol.maintenance import MaintenanceSpec
 from nodelease.protocol.node import Holder
 from nodelease.protocol.pool import (
     NodeGroup,
@@ -300,6 +301,21 @@ def test_transfer_is_granted_when_its_job_starts(cluster, has_failovers):
     assert cluster.list_decommissioned_nodes() == []
 
 
+def test_maintenance_window_of_a_holder_is_left_to_the_batch_system(cluster):
+    spec = MaintenanceSpec(name="m", nodes=["h1"], start_time=cluster.now_s + 1000, duration_s=100)
+    with pytest.raises(InvalidInputError, match="belongs to the batch system"):
+        cluster.scheduler.create_maintenance(spec, 0.0, cluster.now_s)
+
+
+def test_transfer_is_charged_for_the_time_of_its_job(cluster):
+    cluster.report_job("held")
+    cluster.report_job("running")
+    cluster.advance_time(30)
+    cluster.report_job("succeeded")
+    [charge] = [event.charge for event in cluster.view.list_events(None, 1000, None) if event.charge]
+    assert (charge.node_s, charge.batch_job_id) == (pytest.approx(2 * 30, abs=1), "77")
+
+
 @pytest.mark.parametrize("reason", [None, "sbatch: error: invalid account"])
 def test_transfer_without_a_job_is_refused_and_kills_nothing(cluster, reason):
     if reason:
@@ -459,3 +475,12 @@ def test_transfer_waits_for_unsaved_results_until_its_deadline_is_near(cluster):
     assert (transfer.nodes, transfer.has_unsaved_results) == (["h2", "h3"], True)
     cluster.advance_time(transfer.remaining_s - POOL.transfer_margin_s / 2)
     assert not cluster.sync_pool().transfers[0].has_unsaved_results
+
+
+def test_holders_time_limit_does_not_let_a_later_grant_shorten_the_first():
+    cluster = PoolCluster()
+    cluster.add_holders("h1", lifetime_s=1000)
+    cluster.start_pilot("a", 1, walltime_s=5000)
+    grant = cluster.agents["h1"].grant
+    assert grant.end_by_s < cluster.now_s + 1000
+    assert not grant.replaces_end

@@ -187,12 +187,12 @@ def test_request_shortens_a_notice_period_only_if_enough_nodes_can_run_it(errors
     assert node.state.kill_time_s - node.state.signal_time_s == pytest.approx(expected_s)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="idle nodes are asked 10 s before the start")
-def test_advance_notice_signals_no_task_for_a_request_that_an_idle_node_cannot_run():
+@pytest.mark.parametrize("start_after_s", [15, 100])
+def test_advance_notice_signals_no_task_for_a_request_that_an_idle_node_cannot_run(start_after_s):
     cluster = Cluster(2)
     cluster.start_pilot("a", 1, notice_s=30)
     cluster.agents["n01"].program_error = ERROR
-    submit_request(cluster, 2, start_after_s=100, deadline_s=200)
+    submit_request(cluster, 2, start_after_s=start_after_s, deadline_s=200)
     cluster.advance_time(200)
     assert cluster.list_nodes_of("pilot:a") == ["n00"] and len(cluster.agents["n00"].revocations) == 1
 
@@ -204,3 +204,35 @@ def test_dry_run_asks_a_sample(error):
     check = cluster.scheduler.check_program(spec, "user", cluster.now_s)
     cluster.advance_time(0)
     assert (check.is_decided, bool(check.rejection)) == (True, bool(error))
+
+
+@pytest.mark.parametrize("error", [None, ERROR], ids=["hung", "absent"])
+def test_mount_that_fails_during_a_slow_handoff_is_found_before_the_commit(error):
+    cluster = Cluster(3)
+    cluster.start_pilot("a", 3)
+    cluster.agents["n01"].has_unkillable_process = True
+    request_id = cluster.request_urgent(2, check_program=True, deadline_s=10)
+    cluster.agents["n00"].program_error = error
+    cluster.advance_time(0.6)
+    cluster.agents["n01"].has_unkillable_process = False
+    cluster.send_report("n01")
+    for _ in range(18):
+        cluster.advance_time(0.5)
+        cluster.send_report("n00")
+    assert (cluster.get_run(request_id).status, cluster.get_run(request_id).nodes) == (
+        "granted",
+        ["n01", "n02"],
+    )
+
+
+def test_new_leader_replaces_an_emptied_node_whose_lookup_hangs():
+    cluster = Cluster(3)
+    cluster.start_pilot("a", 3)
+    cluster.agents["n01"].has_unkillable_process = True
+    request_id = cluster.request_urgent(2, check_program=True, deadline_s=5)
+    cluster.agents["n00"].program_error = None
+    cluster.agents["n01"].has_unkillable_process = False
+    cluster.elect_leader()
+    cluster.advance_time(1)
+    run = cluster.get_run(request_id)
+    assert (run.status, run.nodes) == ("granted", ["n01", "n02"])

@@ -104,7 +104,7 @@ def test_unreachable_victims_get_substitutes_before_the_stall_timeout(node_count
     request_id = cluster.request_urgent(node_count)
     cluster.advance_time(0.3 if lost_count > 1 else 0.11)
     assert len(cluster.list_nodes_of(f"urgent:{request_id}")) == node_count
-    assert cluster.scheduler.ledger.isolation_check is None
+    assert cluster.scheduler.ledger.liveness.isolation_check is None
 
 
 def test_unreachable_victim_is_replaced_while_the_others_still_make_progress():
@@ -151,7 +151,7 @@ def test_isolated_leader_takes_no_victims():
     cut_off_nodes(cluster, cluster.agents)
     request_id = cluster.request_urgent(12, deadline_s=5)
     cluster.advance_time(0.2)
-    assert cluster.scheduler.ledger.isolation_check is not None
+    assert cluster.scheduler.ledger.liveness.isolation_check is not None
     cluster.advance_time(0.5)
     assert count_victims(cluster, request_id) == 0
 
@@ -168,7 +168,7 @@ def test_leader_that_is_cut_off_after_the_proofs_checks_its_isolation():
     cluster.advance_time(0.3)
     request = cluster.get_run(request_id)
     assert (request.state, len(request.nodes), request.status) == ("running", 2, "pending")
-    assert cluster.scheduler.ledger.isolation_check is not None
+    assert cluster.scheduler.ledger.liveness.isolation_check is not None
 
 
 def wait_for_slow_node(cluster):
@@ -210,3 +210,31 @@ def test_live_nodes_that_answer_late_are_not_quarantined():
     cluster.request_urgent(12, deadline_s=60)
     cluster.advance_time(cluster.config.timeouts.node_timeout_s / 2)
     assert not cluster.scheduler.ledger.quarantined_nodes
+
+
+@pytest.mark.parametrize(("stall_s", "expected_victim_count"), [(0.6, 10), (3.0, 11)])
+def test_machine_that_stalls_at_its_revocation_costs_a_substitute_only_if_it_lasts(
+    stall_s, expected_victim_count
+):
+    """A machine whose cores the host has taken acknowledges nothing, like one that is down."""
+    cluster = create_cluster(20, 20)
+    cluster.agents["n00"].is_muted_from_revoke = True
+    request_id = cluster.request_urgent(10, deadline_s=5)
+    cut_off_nodes(cluster, ["n00"])
+    cluster.advance_time(min(stall_s, 1.0))
+    if stall_s < 1.0:
+        vars(cluster.agents["n00"]).update(is_unreachable=False, is_muted=False, is_muted_from_revoke=False)
+        cluster.agents["n00"].apply_message(cluster.build_terms("n00"))
+        cluster.send_report("n00")
+        cluster.advance_time(0)
+    assert cluster.get_run(request_id).status == "granted"
+    assert count_victims(cluster, request_id) == expected_victim_count
+
+
+def test_heartbeat_from_before_a_probe_confirms_no_victim():
+    cluster = create_cluster(1, 1)
+    cluster.agents["n00"].is_muted = True
+    cluster.request_urgent(1)
+    cluster.scheduler.handle_heartbeats(["n00"], cluster.now_s)
+    cluster.advance_time(0.1)
+    assert cluster.list_nodes_of("pilot:a") == ["n00"]

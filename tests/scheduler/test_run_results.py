@@ -1,8 +1,10 @@
 """What a lookup says about a run whose nodes have stalled or were lost."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.scheduler import test_supervision
+from tests.scheduler.harness import Cluster
 from tests.scheduler.test_supervision import TIMEOUTS, RankAgent
 
 cluster = test_supervision.cluster
@@ -87,3 +89,13 @@ def test_request_is_granted_once_each_rank_has_started_or_lost_its_node(cluster,
     cluster.agents["n00"].is_muted = True
     cluster.elect_leader()
     assert cluster.get_run(run_id).status == "granted"
+
+
+def test_each_node_of_a_set_gets_its_own_variant_of_the_report():
+    cluster = Cluster(3)
+    job_id = cluster.submit_job(3, 100)
+    report = cluster.agents["n00"].build_report(cluster.now_s)
+    report.exit_code = 0
+    variants = {"n01": replace(report, exit_code=7)}
+    cluster.scheduler.handle_agent_messages(list(cluster.agents), report, cluster.now_s, variants=variants)
+    assert cluster.scheduler.get_run("job", job_id).record.exit_codes == [0, 7, 0]

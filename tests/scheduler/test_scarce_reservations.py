@@ -386,3 +386,19 @@ def test_request_on_one_gpu_reservation_is_not_extended_into_a_second():
     with pytest.raises(ConflictError, match="reservation:second waits for the nodes"):
         extend_run(cluster, run_id, 2500)
     extend_run(cluster, run_id, 1500)
+
+
+@pytest.mark.parametrize("earlier_count", [0, 50])
+def test_request_moves_no_minimum_onto_the_nodes_of_any_later_reservation(earlier_count):
+    cluster = create_cluster(1, 2)
+    cluster.agents["n00"].description = replace(DESCRIPTION, labels={"rack": "r0"})
+    cluster.connect_agent("n00")
+    cluster.start_pilot("a", 3, min_nodes=1)
+    cluster.accepts_offers = False
+    for index in range(earlier_count):
+        create_reservation(cluster, f"r{index}", 1, gpus=0, start_after_s=1000 + 10 * index, duration_s=5)
+    create_reservation(cluster, "gpu", 2, gpus=1, start_after_s=2000)
+    request_id = cluster.request_urgent(1, "other", labels={"rack": "r0"}, is_immediate=True)
+    cluster.advance_time(2001)
+    assert get_status(cluster, 2, gpus=1) == "granted"
+    assert cluster.get_run(request_id).status == "refused"

@@ -1,4 +1,6 @@
+import gc
 import random
+from types import FunctionType, ModuleType
 
 import pytest
 from msgspec.structs import replace
@@ -7,8 +9,10 @@ from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import NodeSelection
 from nodelease.scheduler.core import Scheduler
+from nodelease.scheduler.owners import offers, run_history
 from nodelease.scheduler.ownership.invariants import check_invariants
 from nodelease.scheduler.records import RunRecord, decode_records, encode_record
+from nodelease.scheduler.service import batch_log
 from nodelease.scheduler.service.ledger_codec import MAX_INLINE_COMMAND_BYTES, LedgerCodec
 from nodelease.scheduler.service.standby import Standby
 from nodelease.store.large_values import MAX_VALUE_BYTES
@@ -26,7 +30,7 @@ def describe_ledger(ledger):
         {demand_id: set(handoff.nodes) for demand_id, handoff in ledger.handoffs.items()},
         {group: {node.name for node in nodes} for group, nodes in groups},
         [event.sequence for event in ledger.events],
-        ledger.unreported_names,
+        ledger.liveness.unreported_names,
     )
 
 
@@ -78,3 +82,48 @@ def test_record_of_a_later_release_stops_a_leader_but_no_follower():
     standby.apply_pending_changes(1)
     with pytest.raises(NodeleaseError, match="has format version 9"):
         standby.list_records(LedgerCodec())
+
+
+def count_reachable_objects(root):
+    seen_ids, pending = {id(root)}, [root]
+    while pending:
+        for referent in gc.get_referents(pending.pop()):
+            if id(referent) not in seen_ids and not isinstance(referent, type | ModuleType | FunctionType):
+                seen_ids.add(id(referent))
+                pending.append(referent)
+    return len(seen_ids)
+
+
+def test_follower_and_stored_keys_stop_growing_once_the_history_is_full(monkeypatch):
+    monkeypatch.setattr(batch_log, "SPARE_BATCH_COUNT", 16)
+    monkeypatch.setattr(offers, "MAX_STORED_OUTCOMES", 10)
+    monkeypatch.setattr(run_history, "SUMMARIES_PER_KEPT_RUN", 1)
+    cluster = Cluster(12, history_event_count=20, history_record_count=10)
+    codec, log, standby, keys = LedgerCodec(), batch_log.BatchLog(), Standby({}), set()
+    codec.node_sets.is_enabled, run_step = True, cluster.scheduler.run_step
+
+    def commit_changes(records, deleted_keys, nodes):
+        puts, deleted_keys = log.encode_changes(*codec.encode_changes(records, deleted_keys, nodes))
+        keys.difference_update(deleted_keys)
+        keys.update(puts)
+        standby.add_changes(dict.fromkeys(deleted_keys) | puts)
+        standby.apply_pending_changes(10**6)
+
+    def run_and_commit_step(now_s):
+        output = run_step(now_s)
+        commit_changes(output.records, output.deleted_keys, output.nodes)
+        return output
+
+    commit_changes([], [], list(cluster.scheduler.ledger.nodes.values()))
+    monkeypatch.setattr(cluster.scheduler, "run_step", run_and_commit_step)
+    cluster.start_pilot("a", 4, max_nodes=12)
+    object_counts, key_counts = [], []
+    for index in range(600):  # The summaries reach their limit after 160 jobs.
+        cluster.submit_job(1 + index % 8, 3)
+        cluster.advance_time(60)
+        if index % 4 == 0:
+            object_counts.append(count_reachable_objects(standby))
+        key_counts.append(len(keys))
+    assert len(standby.node_index.nodes) == 12
+    assert max(object_counts[100:]) <= max(object_counts[:50]) + 100  # Fewer than one for three jobs.
+    assert max(key_counts[400:]) <= max(key_counts[:200])

@@ -254,6 +254,18 @@ def test_exit_of_another_command_does_not_complete_a_log(cluster):
     assert (run.state, run.ranks[0].output_error) == ("succeeded", "in progress")
 
 
+def test_logs_that_are_synced_around_a_failover_are_complete(cluster, kind):
+    run_id, names = cluster.start_run(kind, 2)
+    (epoch,) = {report_pending_exit(cluster, name, 0).epoch for name in names}
+    cluster.run_for(1)
+    for name in names:
+        assert cluster.get_run(run_id).state == "running"
+        cluster.agents[name].revoked_logs = (RevokedLog(epoch, False, ""),)
+        cluster.elect_leader()
+    run = cluster.get_run(run_id)
+    assert (run.state, [rank.output_error for rank in run.ranks]) == ("succeeded", [None, None])
+
+
 @pytest.mark.parametrize("restarts", [0, 1])
 @pytest.mark.parametrize("is_disconnected", [False, True])
 def test_silent_node_keeps_its_pending_exit(cluster, restarts, is_disconnected):
@@ -511,11 +523,14 @@ def test_cancellation_spares_the_lost_command_of_a_later_run(cluster):
     assert cluster.agents["n01"].revocations[-1].kill_at_s > cluster.now_s + 3000
 
 
+@pytest.mark.parametrize("has_failover", [False, True])
 @pytest.mark.parametrize(
     ("ending", "expected_error"),
-    [("sync", None), ("sync", "no space"), *((end, "pending") for end in ("timeout", "cancel", "failover"))],
+    [("sync", None), ("sync", "no space"), ("timeout", "pending"), ("cancel", "pending")],
 )
-def test_failed_run_waits_for_a_log_without_holding_its_node(cluster, kind, ending, expected_error):
+def test_failed_run_waits_for_a_log_without_holding_its_node(
+    cluster, kind, ending, expected_error, has_failover
+):
     run_id, nodes = cluster.start_run(kind, 2, kill_on_failure=True)
     run = cluster.scheduler.get_run(kind, run_id)
     log = RevokedLog(run.record.epoch, True, "")
@@ -523,15 +538,15 @@ def test_failed_run_waits_for_a_log_without_holding_its_node(cluster, kind, endi
     cluster.report_fields(nodes[0], exit_code=1)
     cluster.report_fields(nodes[1], output_error="")
     assert nodes[1] in cluster.start_run("urgent", 5)[1]
+    if has_failover:
+        cluster.elect_leader()
     assert cluster.get_states(run_id) == ("running", ["exited", "killed"])
     if ending == "sync":
         cluster.report_fields(nodes[1], revoked_logs=(RevokedLog(log.epoch, False, expected_error or ""),))
     elif ending == "timeout":
         cluster.run_for(12)
-    elif ending == "cancel":
-        cluster.scheduler.cancel_run(run, cluster.now_s)
     else:
-        cluster.elect_leader()
+        cluster.scheduler.cancel_run(cluster.scheduler.get_run(kind, run_id), cluster.now_s)
     assert cluster.get_states(run_id) == ("failed", ["exited", "killed"])
     cluster.advance_time(0)
     cluster.elect_leader()

@@ -7,7 +7,13 @@ from collections import Counter
 import pytest
 
 from tests.simulation.faults.event_loop import EventLoop
-from tests.simulation.faults.runner import FEASIBILITY_PROFILES, draw_profile, run_seed
+from tests.simulation.faults.runner import (
+    FEASIBILITY_PROFILES,
+    FIRST_MAINTENANCE_SEED,
+    FIRST_URGENT_WORK_SEED,
+    draw_profile,
+    run_seed,
+)
 
 
 def list_failures(seeds):
@@ -21,10 +27,52 @@ def test_every_promise_holds(first_seed):
     assert list_failures(range(first_seed, first_seed + 6)) == []
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("first_seed", range(FIRST_MAINTENANCE_SEED, FIRST_MAINTENANCE_SEED + 24, 6))
+def test_every_promise_holds_with_maintenance_windows(first_seed):
+    assert list_failures(range(first_seed, first_seed + 6)) == []
+
+
+@pytest.mark.slow
+def test_every_promise_holds_with_the_step_allowance_of_a_large_cluster(monkeypatch):
+    monkeypatch.setattr("nodelease.config.Timeouts.compute_step_allowance_s", lambda *_: 5.0)
+    assert list_failures(range(300, 312)) == []
+
+
+@pytest.mark.slow
+def test_simulator_catches_grants_that_outlast_a_window(monkeypatch):
+    monkeypatch.setattr("nodelease.scheduler.entities.Node.end_limit_s", property(lambda n: n.leave_time_s))
+    results = map(run_seed, range(FIRST_MAINTENANCE_SEED, FIRST_MAINTENANCE_SEED + 200))
+    assert any(result.failed_check == "empty_window" for result in results)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("first_seed", range(FIRST_URGENT_WORK_SEED, FIRST_URGENT_WORK_SEED + 40, 20))
+def test_every_promise_holds_with_urgent_pilots_and_preemptible_jobs(first_seed):
+    results = list(map(run_seed, range(first_seed, first_seed + 20)))
+    assert [(result.seed, result.detail) for result in results if result.failed_check] == []
+    counts = sum((result.counts for result in results), Counter())
+    assert {
+        "granted_pilot_requests",
+        "refused_pilot_requests",
+        "preempted_jobs",
+        "released_ranks",
+    } <= counts.keys()
+
+
+@pytest.mark.slow
+def test_node_is_released_before_its_start_is_reported():
+    assert list_failures([2471000113]) == []
+
+
 @pytest.mark.release
 @pytest.mark.parametrize("batch_index", range(30))
 def test_every_promise_holds_for_fresh_seeds(batch_index):
-    assert list_failures(random.SystemRandom().sample(range(10**7, 10**9), 50)) == []
+    assert list_failures(random.SystemRandom().sample(range(10**7, 3 * 10**9), 50)) == []
+
+
+def test_resize_that_replaces_a_lost_node_keeps_the_others_firm():
+    assert list_failures([2505146921]) == []
 
 
 def test_seeds_reach_every_kind_of_fault_and_work():
@@ -33,7 +81,7 @@ def test_seeds_reach_every_kind_of_fault_and_work():
         *("loaned_nodes", "loan_extensions", "rescinded_nodes", "granted_runs", "refused_runs"),
         *("reclaimed_processes", "lost_processes", "succeeded_tasks", "failed_tasks", "cancelled_tasks"),
         "feasible_requests",
-        *("workers", "failed_lookups"),
+        *("workers", "failed_lookups", "preemptions"),
         *("extensions", "restarted_ranks", "supervised_kills"),
         *("world_ranks", "failed_worlds", "lost_worlds", "steps", "forbidden_steps", "refused_steps"),
         *(

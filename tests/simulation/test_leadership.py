@@ -72,10 +72,14 @@ class GrayCluster(Cluster):
                 network.blocked_routes[other, name] += count
                 network.blocked_routes[name, other] += count * (fault != "deaf_to_nodes")
 
-    def request_urgent(self, request_id="scan", node_count=3):
+    def request_urgent(self, request_id="scan", node_count=3, deadline_s=5):
         leader = self.get_leader().leader
         spec = UrgentSpec(
-            id=request_id, nodes=node_count, deadline_s=5, walltime_s=60, command=Command(("scan", "50", "0"))
+            id=request_id,
+            nodes=node_count,
+            deadline_s=deadline_s,
+            walltime_s=60,
+            command=Command(("scan", "50", "0")),
         )
         leader.scheduler.request_urgent(spec, Principal("user", "admin"), leader.clock.read_time_s())
         leader.request_step()
@@ -247,3 +251,28 @@ def test_idle_follower_reads_and_calls_once_a_second(cluster, monkeypatch):
     called_names = [call.args[0] for call in decision.record_call.call_args_list]
     assert decision.record_reports.call_count <= 32
     assert (called_names.count(other_name), len(called_names)) == (30, 60)
+
+
+@pytest.mark.parametrize(
+    ("is_leader_cut_off", "is_store_slow"),
+    [
+        (True, False),
+        (False, True),
+        pytest.param(
+            True,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="each step of a failover waits for the slow store"
+            ),
+        ),
+    ],
+)
+def test_request_with_a_short_deadline_starts_under_gray_faults(is_leader_cut_off, is_store_slow):
+    """It needs at most 1 s under either fault, and over 5 s under both."""
+    cluster = GrayCluster(0)
+    cluster.set_fault("cut_from_nodes", cluster.leader_names[0], int(is_leader_cut_off))
+    for name in REPLICA_NAMES:
+        cluster.set_fault("slow_store_link", name, int(is_store_slow))
+    cluster.request_urgent(deadline_s=3)
+    cluster.advance_time(10)
+    assert cluster.site.checker.counts["ranks"] == 3

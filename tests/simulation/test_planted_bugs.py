@@ -13,16 +13,18 @@ from nodelease.agent.runs.ranks import RankGroup
 from nodelease.allocation.negotiator import Negotiator
 from nodelease.launch.world import World
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
+from nodelease.pilot.dispatch.preemption import Preemption
 from nodelease.pilot.driver import PilotDriver
+from nodelease.pilot.workers.advice import AdvisedWorkload
 from nodelease.protocol.allocation import OfferOutcome
 from nodelease.protocol.resources import Principal
-from nodelease.scheduler import nodes
+from nodelease.scheduler import nodes, terms
 from nodelease.scheduler.agents.messages import Authority
 from nodelease.scheduler.agents.table import NO_AUTHORITY, AgentTable
 from nodelease.scheduler.api import step_routes
 from nodelease.scheduler.handoff_state import Handoff
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.owners import runs, supervision
+from nodelease.scheduler.owners import pilots, runs, supervision
 from nodelease.scheduler.ownership import transitions
 from nodelease.scheduler.planning.selection import NodeSelector
 from nodelease.scheduler.records import RunRecord
@@ -133,10 +135,26 @@ def omit_return_margin(monkeypatch):
 
 
 def recall_loan_early(monkeypatch):
-    def track_loan(original, ledger, node, grant):
-        original(ledger, node, replace(grant, end_time_s=grant.end_time_s - 2.0))
+    def track_loans(original, ledger, nodes, grant):
+        original(ledger, nodes, replace(grant, end_time_s=grant.end_time_s - 2.0))
 
-    wrap_function(monkeypatch, transitions, "track_loan", track_loan)
+    wrap_function(monkeypatch, transitions, "track_loans", track_loans)
+
+
+def shorten_pilot_grants_without_a_window(monkeypatch):
+    def apply_renewal(original, ledger, pilot, renew):
+        original(ledger, pilot, renew)
+        end_time_s = ledger.now_s + 5.0
+        if nodes := [n for n in pilot.nodes.values() if n.loan is None and n.end_time_s > end_time_s]:
+            transitions.apply_event(ledger, nodes, transitions.MoveGrantEnd(end_time_s))
+
+    def build_grant(original, ledger, state, nodes):
+        set_terms = original(ledger, state, nodes)
+        set_terms.message.replaces_end = state.owner.startswith("pilot:") and state.loan is None
+        return set_terms
+
+    wrap_function(monkeypatch, pilots, "apply_renewal", apply_renewal)
+    wrap_function(monkeypatch, terms, "_build_grant", build_grant)
 
 
 def renew_node_leases_only_from_pilot(monkeypatch):
@@ -200,6 +218,20 @@ def kill_at_signal_time(monkeypatch):
         original(fence, replace(revoke, kill_at_s=revoke.signal_at_s), now_s)
 
     wrap_function(monkeypatch, Fence, "_apply_revoke", apply_revoke)
+
+
+def preempt_without_notice(monkeypatch):
+    wrap_function(
+        monkeypatch, Ownership, "preempt_attempt", lambda original, self, key, _: original(self, key, 0)
+    )
+
+
+def preempt_equal_priorities(monkeypatch):
+    def select_victims(original, preemption, session, task, now_s):
+        spec = replace(task.entry.spec, priority=task.entry.spec.priority + 1)
+        return original(preemption, session, replace(task, entry=replace(task.entry, spec=spec)), now_s)
+
+    wrap_function(monkeypatch, Preemption, "_select_victims", select_victims)
 
 
 def ignore_clock_witnesses(monkeypatch):
@@ -303,9 +335,47 @@ def take_missing_start_report_as_proof(monkeypatch):
     wrap_function(monkeypatch, nodes, "apply_rank_report", apply_rank_report)
 
 
+def confirm_pilot_before_attachment(monkeypatch):
+    """No pilot reaches its agents for the first two seconds of a grant."""
+
+    def attach_late(original, dispatcher, session):
+        if session.next_probe_s - session.idle_since_s > 2:
+            original(dispatcher, session)
+
+    wrap_function(monkeypatch, Dispatcher, "_attach", attach_late)
+    monkeypatch.setattr(AdvisedWorkload, "is_attached", lambda *_: True)
+
+
+def release_idle_urgent_nodes(monkeypatch):
+    def apply_renewal(original, ledger, pilot, renew):
+        if not renew.desired_node_count:
+            transitions.fence_nodes(
+                ledger, [n for n in pilot.nodes.values() if n.state.request], ledger.now_s
+            )
+        original(ledger, pilot, renew)
+
+    wrap_function(monkeypatch, pilots, "apply_renewal", apply_renewal)
+
+
+def preempt_every_job(monkeypatch):
+    def track_ranks(original, ledger, run):
+        original(ledger, run)
+        if run.ranks and not run.record.urgent:
+            ledger.preemptible_jobs[run.owner] = run
+
+    wrap_function(monkeypatch, runs, "_track_ranks", track_ranks)
+
+
+URGENT_WORK_CASES = [
+    (confirm_pilot_before_attachment, "none", {"granted_pilot"}),
+    (release_idle_urgent_nodes, "none", {"firm_pilot"}),
+    (preempt_every_job, "none", {"job_preemption"}),
+]
 CASES = [  # (plant_bug, profile, expected_checks)
     (grant_before_clean, "mixed", {"one_owner"}),
     (ignore_processes_of_previous_agent, "mixed", {"one_owner"}),
+    (preempt_without_notice, "none", {"notice_period"}),
+    (preempt_equal_priorities, "none", {"preemption"}),
     (grant_before_commit, "scheduler", {"committed_grant"}),
     (confirm_before_commit, "scheduler", {"offer_outcome"}),
     (write_without_guard, "scheduler", {"epoch_order", "committed_grant", "final_answer", "offer_outcome"}),
@@ -318,6 +388,7 @@ CASES = [  # (plant_bug, profile, expected_checks)
     (ignore_clock_witnesses, "scheduler", {"cluster_time"}),
     (omit_return_margin, "scheduler", {"loan_return"}),
     (recall_loan_early, "none", {"firm_loan"}),
+    (shorten_pilot_grants_without_a_window, "none", {"firm_end_time"}),
     (renew_node_leases_only_from_pilot, "pilot", {"outage_kills_nothing"}),
     (renew_node_leases_without_authority, "mixed", {"lease_bound"}),
     (overestimate_agent_clocks, "mixed", {"start_deadline", "loan_return"}),
@@ -383,14 +454,17 @@ FAULT_SELECTIONS = {
 }
 
 
-@pytest.mark.parametrize(("plant_bug", "profile", "expected_checks"), CASES)
+@pytest.mark.parametrize(("plant_bug", "profile", "expected_checks"), CASES + URGENT_WORK_CASES)
 def test_simulator_catches_planted_bug(plant_bug, profile, expected_checks, monkeypatch):
     monkeypatch.setattr(runner, "PROFILE_WEIGHTS", {profile: 1})
     if plant_bug in FAULT_SELECTIONS:
         FAULT_SELECTIONS[plant_bug](monkeypatch)
     with monkeypatch.context() as bug_patch:
         plant_bug(bug_patch)
-        results = map(runner.run_seed, range(MAX_SEED_COUNT))
+        first_seed = (
+            runner.FIRST_URGENT_WORK_SEED if any(plant_bug in case for case in URGENT_WORK_CASES) else 0
+        )
+        results = map(runner.run_seed, range(first_seed, first_seed + MAX_SEED_COUNT))
         failure = next((result for result in results if result.failed_check in expected_checks), None)
         assert failure is not None
         print(f"caught by seed {failure.seed}: {failure.detail}")

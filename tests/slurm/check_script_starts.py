@@ -1,10 +1,12 @@
 """No task is killed for a script that a real Slurm cannot start. test_real_slurm.py runs this file."""
 
 import time
+from types import SimpleNamespace
 
 import pytest
 
-from nodelease.integrations.slurm.script_files import creates_output_directories
+from nodelease.integrations.slurm.script_files import _list_arguments, creates_output_directories
+from nodelease.protocol.message import Command
 from tests.slurm.private_slurm import run_slurm_command
 from tests.slurm.support import TIMEOUT_S, check_gate, fill_pool, read_job, wait_for
 
@@ -35,19 +37,26 @@ def create_reservation(name, *fields):
 
 
 def test_no_task_is_killed_for_a_script_that_cannot_start(start_site, tmp_path):
-    # A directory whose path has the job's id is not checked, and a short id can occur in `tmp_path`.
-    site = start_site("Licenses=solver:2", "FirstJobId=900001", partition="loan", max_nodes=2)
+    site = start_site("Licenses=solver:2", partition="loan", max_nodes=2)
     fill_pool(site, 2)
     (tmp_path / "file").touch()
     check_refusal(site, tmp_path, "#!/bin/bsah", "interpreter /bin/bsah")
     check_refusal(site, tmp_path, "#!/usr/bin/env pyhton", "interpreter pyhton", environment={"PATH": "/bin"})
     check_refusal(site, tmp_path, "#!/bin/sh\n#SBATCH --error=file/%j.err", "directory of the output file")
+    job_ids = "-".join(map(str, range(60)))  # One of them is the id of the script's job.
+    check_refusal(site, tmp_path, f"#!/bin/sh\n#SBATCH -o file/{job_ids}/out", "directory of the output file")
     check_refusal(site, tmp_path, "#!/bin/sh\n#SBATCH --input=absent", "input file")
     check_refusal(site, tmp_path, "#!/bin/sh\n#SBATCH --chdir=absent", "working directory")
     if not creates_output_directories():
         check_refusal(
             site, tmp_path, "#!/bin/sh\n#SBATCH --output=logs/%j.out", "directory of the output file"
         )
+
+    for options in (["-o/logs/%j/out"], ["-o/logs/%j/out", "-e/logs/%j/err"]):
+        job_id = run_slurm_command("sbatch", "--parsable", "--hold", *options, "--wrap=true")
+        arguments = _list_arguments(job_id, SimpleNamespace(command=Command(("sh",), "/")), b"#!/bin/sh")
+        assert not {"output", "new_output"} & set(arguments)
+        run_slurm_command("scancel", job_id)
 
     create_reservation("other", "Duration=60", "Users=nobody", "Licenses=solver", "Flags=LICENSE_ONLY")
     check_refusal(site, tmp_path, "#!/bin/sh\n#SBATCH --licenses=solver:2", "Licenses=solver:2")

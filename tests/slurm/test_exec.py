@@ -14,6 +14,7 @@ from nodelease.config import Timeouts, load_site_config
 from nodelease.integrations.slurm import cluster, lease, node
 from nodelease.integrations.slurm.cluster import JobCluster
 from nodelease.integrations.slurm.state import JobStateDirectory
+from nodelease.verify.waiting import wait_until
 
 # At SIGTERM it records the state of its task, as a server that the task needs would see it.
 SERVER_PROGRAM = """
@@ -29,6 +30,20 @@ with Client() as client:
     os.kill(os.getppid(), signal.SIGTERM)
     signal.sigwait([signal.SIGTERM])
     pathlib.Path("state").write_text(client.get_task("tomo", 1).state)
+"""
+# The scheduler ends as at the expiry of its lease, and its restart takes longer than `NO_SERVER_TIMEOUT_S`.
+SLOW_RESTART_PROGRAM = """
+import os, pathlib, select, signal, threading
+from nodelease import Client
+from nodelease.client.session import NO_SERVER_TIMEOUT_S
+from nodelease.linux import list_children, open_pidfd, read_proc_file
+pid = next(pid for pid in list_children(os.getppid()) if b"=scheduler" in read_proc_file(f"{pid}/cmdline"))
+pidfd = open_pidfd(list_children(pid)[0])
+os.kill(pid, signal.SIGKILL)
+select.select([pidfd], [], [])
+threading.Timer(NO_SERVER_TIMEOUT_S + 1, pathlib.Path("restart").touch).start()
+with Client(timeout_s=120) as client:
+    assert len(client.list_nodes()) == 1
 """
 
 
@@ -92,6 +107,19 @@ def test_tasks_are_queued_again_before_the_command_gets_its_signal(tmp_path, mon
     job = JobCluster(StubAllocation(), tmp_path / "cluster", 480, print)
     assert job.run_command([sys.executable, "-c", SERVER_PROGRAM]) == 128 + signal.SIGTERM
     assert (tmp_path / "state").read_text() == "queued"
+
+
+@pytest.mark.slow
+@pytest.mark.cores(2)
+def test_new_client_of_the_command_waits_for_the_restart_of_the_scheduler(tmp_path, monkeypatch):
+    def restart_late(job, name, restart=JobCluster._restart_expired_daemon):
+        wait_until((tmp_path / "restart").exists, 120, "the restart file")
+        return restart(job, name)
+
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(JobCluster, "_restart_expired_daemon", restart_late)
+    job = JobCluster(StubAllocation(), tmp_path / "cluster", 480, print)
+    assert job.run_command([sys.executable, "-c", SLOW_RESTART_PROGRAM]) == 0
 
 
 def test_long_notice_leaves_time_for_the_other_steps_of_the_shutdown(tmp_path, clock, monkeypatch):

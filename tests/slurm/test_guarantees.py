@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from nodelease.integrations.slurm.batch_system import RESUBMISSION_INTERVAL_S, Job, SitePolicy, Window
+from nodelease.integrations.slurm.bridge import CALL_INTERVAL_S
 from nodelease.integrations.slurm.calls import AcquireNodes, CancelJobs, ReleaseJob, SubmitHolders
 from nodelease.protocol.pool import Acquisition, PoolNode
 from tests.slurm.test_bridge import HELD_JOB, NODE_TYPES, Driver
@@ -247,3 +248,9 @@ def test_refused_query_is_repeated_when_it_needs_fewer_nodes():
     assert driver.run_until_change() is None
     driver.state_fields = {"acquisitions": [replace(query, node_count=1)]}
     assert isinstance(driver.run_until_change(), AcquireNodes)
+
+
+def test_restarted_bridge_submits_holders_after_one_call_interval():
+    driver = create_driver()
+    driver.missing_count = 2
+    assert driver.run_until_change(1.5 * CALL_INTERVAL_S) == SubmitHolders(2)

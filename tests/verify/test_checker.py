@@ -187,6 +187,37 @@ def test_loss_is_explained_only_if_no_witness_survives(tmp_path, owner, period_s
     assert [violation.kind for violation in violations] == ([] if is_explained else ["unexplained_loss"])
 
 
+@pytest.mark.parametrize(
+    ("pilot_periods_s", "node_outage", "lost_at_s", "is_explained"),
+    [
+        ([(19, 24)], ("n2", 25, 30), 31, True),
+        ([(19, 23), (24, 27)], ("n2", 28, 30), 31, True),
+        ([(19, 23), (29, 31)], ("n2", 24, 28), 32, True),
+        # In the others, a pilot that has not recorded the outcome has a bug.
+        ([(19, 22)], ("n2", 25, 30), 31, False),
+        ([(19, 24)], ("n2", 25, 28), 31, False),
+        ([(19, 24)], ("n1", 25, 30), 31, False),
+        ([(19, 24)], ("n2", 25, 30), None, False),
+        ([(19, 23), (26, 27)], ("n2", 28, 30), 31, False),
+        ([(23, 24)], ("n2", 25, 30), 31, False),
+        ([(19, 24)], None, 31, False),
+    ],
+)
+def test_outages_explain_a_loss_only_if_they_leave_no_gap(
+    tmp_path, pilot_periods_s, node_outage, lost_at_s, is_explained
+):
+    run = Run()
+    repeat_task_of_lost_node(run)  # It has completed at 20.
+    run.records[-2:] = [replace(record, time_s=35) for record in run.records[-2:]]
+    run.history.pilot_outages = [PilotOutage(frozenset([PILOT]), *period_s) for period_s in pilot_periods_s]
+    run.history.interruptions.append(Interruption(frozenset(["n2"]), 25, 30))  # Such as a hung mount.
+    if node_outage:
+        run.history.node_outages.append(Interruption(frozenset(node_outage[:1]), *node_outage[1:]))
+    run.history.disk_losses = [("n2", lost_at_s)] if lost_at_s else []
+    violations = check_gate(run.create_evidence(tmp_path), run.history).violations
+    assert [violation.kind for violation in violations] == ([] if is_explained else ["unexplained_loss"])
+
+
 @pytest.mark.parametrize("is_completed", [True, False])
 @pytest.mark.parametrize(("node", "epoch"), [("n1", 2), ("n2", 1)], ids=["reclaimed", "interrupted"])
 def test_repeat_with_a_cause_passes(tmp_path, node, epoch, is_completed):
@@ -207,6 +238,29 @@ def test_only_the_borrowers_own_notice_explains_a_repeat(tmp_path, notice_s, exp
     run = Run()
     repeat_completed_task(run)  # It completes 5 s before the return.
     run.history.loaned_nodes["n2", 1] = LoanedNode("n2", PILOT, 1, 25, False, notice_s)
+    violations = check_gate(run.create_evidence(tmp_path), run.history).violations
+    assert [violation.kind for violation in violations] == expected_kinds
+
+
+@pytest.mark.parametrize(
+    ("former_return_times_s", "notice_s", "signalled_at_s", "expected_kinds"),
+    [
+        pytest.param((15,), 2, 11, [], id="notice"),
+        pytest.param((), 2, 11, ["repeated_task"], id="no_extension"),
+        pytest.param((10, 18), 2, 11, ["repeated_task"], id="signal_outside_the_notices"),
+        pytest.param((15,), 0, 11, ["repeated_task"], id="no_notice_period"),
+        pytest.param((15,), 2, None, ["repeated_task"], id="no_signal"),
+        pytest.param((15,), 2, 14, ["repeated_task"], id="repeat_before_the_signal"),
+    ],
+)
+def test_notice_before_a_late_extension_explains_a_repeat(
+    tmp_path, former_return_times_s, notice_s, signalled_at_s, expected_kinds
+):
+    run = Run()
+    repeat_during_request(run, "n2", 1, is_completed=False)
+    if signalled_at_s is not None:
+        run.records.append(create_record("signal", signalled_at_s, "n2", PILOT, 1, 3))
+    run.loan.former_return_times_s, run.loan.notice_s = former_return_times_s, notice_s
     violations = check_gate(run.create_evidence(tmp_path), run.history).violations
     assert [violation.kind for violation in violations] == expected_kinds
 

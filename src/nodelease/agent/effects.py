@@ -76,7 +76,9 @@ class StartProcess(Message):
     time_limit_s: float = 0.0  # A command that starts late gets this long, also beyond `time_out_at_s`.
     optional_directories: tuple[str, ...] = ()  # Of the `Launch`, as is the next.
     result_target: ResultTarget | None = None
-    queue_id: str = ""  # Of a task.
+    queue_id: str = ""  # Of a task, as are the next two.
+    node_slots: int = 0
+    free_memory_mb: float = math.inf  # What the node's running attempts and this one leave.
 
 
 class KillAttempt(Message):
@@ -106,6 +108,13 @@ class SignalProcesses(Message):
     kill_at_s: float = math.inf  # No recipient is awaited beyond it, even if an extension moves the kill.
 
 
+class PreemptAttempt(Message):
+    """Applies `notice` to one attempt, which then gets no later one."""
+
+    attempt_id: AttemptId
+    notice: SignalProcesses
+
+
 class CloseContainment(Message):
     """Kills every process. Attempts that have not ended or been signalled yet get `kind`."""
 
@@ -121,7 +130,13 @@ class CheckLeasePermit(Message):
 
 
 ContainmentEffect = (
-    OpenContainment | StartProcess | KillAttempt | SetTimeLimits | SignalProcesses | CloseContainment
+    OpenContainment
+    | StartProcess
+    | KillAttempt
+    | SetTimeLimits
+    | SignalProcesses
+    | PreemptAttempt
+    | CloseContainment
 )
 Effect = (
     SendReport

@@ -7,6 +7,8 @@ apply before the event does, so an agent that was stopped cannot act on an expir
 import math
 from collections.abc import Hashable, Iterable
 
+from msgspec.structs import replace
+
 from nodelease.agent.deadlines import (
     EXIT_PROGRESS_TIMEOUT_S,
     PENDING_EXIT_DELAY_S,
@@ -133,6 +135,11 @@ class Fence:
         return ownership.max_kill_at_s if ownership is not None and ownership.grant.queue_id else -math.inf
 
     @property
+    def return_at_s(self) -> float:
+        ownership = self._get_live_ownership()
+        return ownership.end_by_s if ownership is not None and ownership.grant.is_loan else math.inf
+
+    @property
     def is_starting_command(self) -> bool:
         return (ownership := self._get_live_ownership()) is not None and not ownership.is_started
 
@@ -162,6 +169,7 @@ class Fence:
             times_s += (ownership.postponement_at_s, ownership.permit_check_at_s)
             if self._suspended_at_s is None:
                 times_s += (attempt.time_out_at_s for attempt in ownership.running.values())
+                times_s += ownership.preemption_ends_s.values()
             if ownership.phase is ProcessPhase.RUNNING:
                 times_s.append(ownership.signal_at_s)
         elif ownership is not None and ownership.is_revoked and ownership.phase is ProcessPhase.CLOSING:
@@ -365,6 +373,12 @@ class Fence:
             self._request_report()
         return self._finish_step(now_s)
 
+    def enable_hooks(self) -> None:
+        """They first run after the present owner."""
+        self._has_hooks = True
+        if (grant := self.active_grant) is not None:
+            self._needs_hooks, self._pending_hooks = True, RunHooks(grant.owner, grant.user)
+
     def handle_hook_result(self, error: str | None, now_s: float) -> list[Effect]:
         """A hook has failed and will be retried, or, without `error`, all have succeeded."""
         self._needs_hooks, self._hook_error = error is not None, error
@@ -411,10 +425,14 @@ class Fence:
         if (ownership := self._get_current_ownership(grant.epoch)) is not None:
             if grant.version > ownership.version:
                 # Each `end_by_s` is a lower bound; one from a delayed clock reading must not shorten a loan.
-                ownership.version, ownership.end_by_s = grant.version, max(ownership.end_by_s, grant.end_by_s)
+                end_by_s = grant.end_by_s if grant.replaces_end else max(ownership.end_by_s, grant.end_by_s)
+                ownership.version, ownership.end_by_s = grant.version, end_by_s
                 if now_s < ownership.signal_at_s:  # An extension has ended the notice period.
                     ownership.reset_notice()
                 ownership.raise_incarnation(grant.incarnation)
+                if (rank := ownership.grant.rank_command) and grant.rank_command:  # Peers may have left.
+                    rank = replace(rank, peer_addresses=grant.rank_command.peer_addresses)
+                    ownership.grant = replace(ownership.grant, rank_command=rank)
             return
         if grant.epoch <= self.epoch or self.state != "clean" or self._is_shutting_down:
             return
@@ -472,6 +490,9 @@ class Fence:
                 "active" if ownership.is_active and ownership.phase is ProcessPhase.RUNNING else "draining"
             )
             answer.running += [(key, attempt.started_at_s) for key, attempt in ownership.running.items()]
+            answer.preempted_task_ids = [
+                key.task_id for key, attempt in ownership.running.items() if attempt.kill_kind == "reclaimed"
+            ]
         if answer.state != "ended":
             self._delivery.subscribe_to_end(peer, epoch)
         self._send(peer, answer)
@@ -502,7 +523,10 @@ class Fence:
             saved = [(key, attempt.saved_s) for key, attempt in ownership.running.items() if attempt.saved_s]
             self._send(peer, LeaseExtended(command.authority.epoch, now_s, saved))
         elif isinstance(command, Cancel):
-            self._kill_attempt(ownership, command.attempt_id, "cancelled")
+            if command.notice_s is None:
+                self._kill_attempt(ownership, command.attempt_id, "cancelled")
+            else:
+                self._effects += ownership.preempt_attempt(command.attempt_id, now_s + command.notice_s)
         elif command.attempt_id not in ownership.running and not self._delivery.has_outcome(
             ownership.grant.queue_id, ownership.grant.epoch, command.attempt_id
         ):
@@ -555,6 +579,10 @@ class Fence:
             for attempt_id, attempt in ownership.running.items():
                 if now_s >= attempt.time_out_at_s and self._suspended_at_s is None:
                     self._kill_attempt(ownership, attempt_id, "timed_out")
+            for attempt_id, kill_at_s in list(ownership.preemption_ends_s.items()):
+                if now_s >= kill_at_s and self._suspended_at_s is None:
+                    del ownership.preemption_ends_s[attempt_id]
+                    self._kill_attempt(ownership, attempt_id, "reclaimed")
             if now_s >= ownership.signal_at_s and ownership.phase is ProcessPhase.RUNNING:
                 ownership.phase = ProcessPhase.SIGNALLED
                 self._effects.append(ownership.create_notice())
@@ -618,7 +646,8 @@ class Fence:
                     "containment_lost",
                     STALLED_SUPERVISOR_DETAIL,
                 )  # Not empty yet.
-            if self._ownership.is_revoked and self._ownership.log_sync_count:
+            is_log_awaited = self._ownership.log_sync_count or self._ownership.has_reported_pending_log
+            if self._ownership.is_revoked and is_log_awaited:
                 self._log_ownerships = [
                     each
                     for each in self._log_ownerships

@@ -41,9 +41,10 @@ from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import split_address, validate_name
 from nodelease.protocol.limits import validate_labels
 from nodelease.protocol.node import NodeDescription
-from nodelease.protocol.version import VERSION
+from nodelease.protocol.version import FEATURE_LEVEL, VERSION
 from nodelease.transport.connection import Handler
 from nodelease.transport.endpoints import start_listener
+from nodelease.transport.reloading import RELOADER
 from nodelease.transport.tls import Identity, create_context
 
 _logger = logging.getLogger(__name__)
@@ -105,15 +106,19 @@ def preload_modules() -> None:
         pwd.getpwuid(os.geteuid())
 
 
-def run_agent(config: SiteConfig, options: AgentOptions) -> int:
-    """Serve the node until SIGTERM, SIGINT or `HolderExit`, kill its processes, and return an exit code."""
+def run_agent(config: SiteConfig, options: AgentOptions, config_path: Path | None = None) -> int:
+    """Serve the node until SIGTERM, SIGINT or `HolderExit`, kill its processes, and return an exit code.
+
+    With `config_path`, SIGHUP reloads that file.
+    """
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # An inherited SIG_IGN would let children's pids be reused.
     gc.freeze()  # A full collection would copy the modules' pages, which the keeper and the supervisor share.
+    linux.limit_malloc_arenas()
     require_writable_directory(config.output_directory)
 
     def serve_node(sentinel: Sentinel | None) -> None:
         # Commands and hooks inherit the agent's descriptor limit.
-        run_daemon(lambda: _serve_node(config, options, sentinel), raises_descriptor_limit=False)
+        run_daemon(lambda: _serve_node(config, options, sentinel, config_path), raises_descriptor_limit=False)
 
     if options.is_in_batch_job:
         with relay_log():
@@ -157,8 +162,12 @@ def _open_former_owner_file(config: SiteConfig, options: AgentOptions) -> Former
     return SharedFormerOwnerFile(directory / f"{options.name}.former-owner")
 
 
-async def _serve_node(config: SiteConfig, options: AgentOptions, sentinel: Sentinel | None) -> None:
+async def _serve_node(
+    config: SiteConfig, options: AgentOptions, sentinel: Sentinel | None, config_path: Path | None
+) -> None:
     identity = Identity("agent", options.name)
+    if config_path is not None:
+        RELOADER.handle_hangups(config, config_path, identity)
     server_context = create_context(config.tls_directory, identity, is_server=True)
     client_context = create_context(config.tls_directory, identity, is_server=False)
     gpu_variable, gpu_devices = select_gpu_devices(options.gpus, os.environ)
@@ -178,7 +187,11 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, sentinel: Senti
         address = f"{host}:{int(port) or listener.sockets[0].getsockname()[1]}"
         description = NodeDescription(address, options.slots, options.memory_mb, options.gpus, options.labels)
         description = replace(
-            description, gpu_variable=gpu_variable, gpu_devices=gpu_devices, version=VERSION
+            description,
+            gpu_variable=gpu_variable,
+            gpu_devices=gpu_devices,
+            version=VERSION,
+            feature_level=FEATURE_LEVEL,
         )
         launch_listeners = LaunchListeners(options.address, options.run_directory)
         description = replace(description, launch_port=launch_listeners.launch_port)
@@ -212,10 +225,21 @@ async def _serve_node(config: SiteConfig, options: AgentOptions, sentinel: Senti
             sentinel=sentinel,
             holder_exit=holder_exit,
             hooks=config.hook,
+            container_command=config.container.command if config.container else (),
             former_owner_file=_open_former_owner_file(config, options) if config.hook else None,
             health_hooks=config.health_hook,
             logins=LoginGuard(config.node) if options.is_dedicated else None,
         )
+
+        def apply_config(new_config: SiteConfig) -> None:
+            nonlocal config
+            config = new_config
+            service.link.dialer.set_replicas(config.scheduler)
+            service.set_hooks(
+                config.hook, config.health_hook, lambda: _open_former_owner_file(config, options)
+            )
+
+        RELOADER.subscribe(apply_config)
         await service.start()
         tasks = [asyncio.create_task(service.wait_for_holder_exit(holder_exit))] if holder_exit else []
         tasks.append(asyncio.create_task(service.launcher.serve()))

@@ -17,6 +17,7 @@ from nodelease.agent.deadlines import (
 from nodelease.agent.effects import (
     PENDING_COPY_ERROR,
     RANK_ATTEMPT_ID,
+    PreemptAttempt,
     ResourceLimits,
     SignalProcesses,
     StartProcess,
@@ -38,7 +39,8 @@ from nodelease.results.directories import WRAPPER_ARGUMENT_COUNT, get_attempt_di
 
 MAX_CHARGED_START_DELAY_S = 1.0  # A longer delay of a Grant does not count toward its command's walltime.
 # Covers the rounding of the estimate, and an exit without the agent's parallel release, which is slower.
-TEARDOWN_MARGIN_FACTOR = 4.0
+# With less, the keeper's check of the same memory could precede the orderly end.
+TEARDOWN_MARGIN_FACTOR = 5.0
 PERMIT_CHECK_FRACTION = 0.4  # Of `node_lease_s`. More remains of a lease that the leader or the pilot renews.
 PERMIT_RETRY_FRACTION = 0.1
 MAX_NODE_LIST_LENGTH = 131_000  # execve fails if one variable exceeds 128 KiB.
@@ -84,6 +86,7 @@ class Ownership:
         self.permit_checked_at_s = -math.inf
         self._renewed_until_s = self.lease_until_s  # Without the node's own extensions.
         self.running: dict[AttemptId, RunningAttempt] = {}
+        self.preemption_ends_s: dict[AttemptId, float] = {}  # When each preempted attempt is killed.
         self.is_started = False
         self.start_delay_s = 0.0  # A suspension adds to it.
         self.is_walltime_paused = False
@@ -102,6 +105,7 @@ class Ownership:
         self.expected_empty_at_s = -math.inf  # A time in the past means that it is unknown.
         self.log_sync_count = 0  # While it is positive, the report of the command's end is delayed.
         self.slow_log_at_s = math.inf  # When the latest of those syncs reaches `SLOW_LOG_THRESHOLD_S`.
+        self.has_reported_pending_log = False  # A leader may then wait for the result of the sync.
         self.pending_exit_at_s = math.inf  # When it reaches `PENDING_EXIT_DELAY_S`.
         self._node_name = node_name
         self._node = node
@@ -230,6 +234,7 @@ class Ownership:
         elif self.log_sync_count or self._may_have_exited(now_s):
             if self.log_sync_count and now_s >= self.pending_exit_at_s and self.exit_code is not None:
                 report.pending_exit = PendingExit(self.exit_code, self.output_error or PENDING_COPY_ERROR)
+                self.has_reported_pending_log = True
             # The leader reads no report after the one that ends the rank.
             report.state, report.exit_code, report.end_reason = "owned", None, None
             if self.end_reason is not None:
@@ -280,7 +285,10 @@ class Ownership:
         variables = {
             "NODELEASE_TASK_ID": str(launch.attempt_id.task_id),
             "NODELEASE_ATTEMPT": str(launch.attempt_id.attempt),
+            "NODELEASE_SLOTS": str(launch.slots),
         }
+        if launch.memory_mb:
+            variables["NODELEASE_MEMORY_MB"] = str(launch.memory_mb)
         if launch.array_index is not None:
             variables["NODELEASE_ARRAY_INDEX"] = str(launch.array_index)
         command = self._add_variables(launch.command, variables, attempt)
@@ -298,7 +306,19 @@ class Ownership:
             queue_id=self.grant.queue_id,
             time_out_at_s=attempt.time_out_at_s,
             time_limit_s=launch.time_limit_s or 0.0,
+            node_slots=node.slots,
+            free_memory_mb=free_memory_mb - launch.memory_mb,
         )
+
+    def preempt_attempt(self, attempt_id: AttemptId, kill_at_s: float) -> list[PreemptAttempt]:
+        attempt = self.running.get(attempt_id)
+        if attempt is None or attempt.kill_kind or self.phase is not ProcessPhase.RUNNING:
+            return []
+        attempt.kill_kind, self.preemption_ends_s[attempt_id] = "reclaimed", kill_at_s
+        notice = SignalProcesses(
+            self.grant.signal_number, self.grant.get_signal_target(), kill_at_s=kill_at_s
+        )
+        return [PreemptAttempt(attempt_id, notice)]
 
     def release_slots(self, attempt_id: AttemptId) -> bool:
         """Return False for an attempt with GPUs, which its leftover processes may still use."""

@@ -75,8 +75,17 @@ from nodelease.protocol.attempts import (
     format_task_output_path,
 )
 from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.containers import CONTAINER_VARIABLE, insert_launcher
 from nodelease.protocol.errors import NodeleaseError
-from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, Probe, Revoke, SchedulerToAgent
+from nodelease.protocol.node import (
+    AgentHello,
+    NodeDescription,
+    NodeReport,
+    Probe,
+    ProgramQuery,
+    Revoke,
+    SchedulerToAgent,
+)
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.leader_link import LeaderLink
 
@@ -103,11 +112,12 @@ class AgentService:
         health_hooks: tuple[HealthHook, ...] = (),
         logins: LoginGuard | None = None,
         former_owner_file: FormerOwnerFile | None = None,
+        container_command: tuple[str, ...] = (),
     ) -> None:
+        self._container_command = container_command
         self._sentinel, self._holder_exit = sentinel, holder_exit
         boot_id = secrets.token_hex(16)
         self.link = LeaderLink(AgentHello(boot_id, description), SchedulerToAgent, self._handle_scheduler)
-        self._program_queries = ProgramQueries(self.link.send, settings.namespaces.private_paths)
         self.pilot_handler = Handler(
             PilotToAgent, lambda _: None, self._handle_pilot, self._handle_disconnect
         )
@@ -150,6 +160,9 @@ class AgentService:
             self._finish_task,
             self._request_report,
         )
+        self._program_queries = ProgramQueries(
+            self.link.send, settings.namespaces.private_paths, self._expect_command
+        )
         self._output_requests: dict[int, tuple[Connection, int]] = {}
         self._request_ids = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
@@ -167,6 +180,7 @@ class AgentService:
                 f"{error}; run the agent as root, or allow unprivileged user namespaces "
                 "(sysctl user.max_user_namespaces; on Ubuntu, kernel.apparmor_restrict_unprivileged_userns=0)"
             )
+        self._program_queries.start()
         if self._sentinel is not None and self._holder_exit is None:
             self._pause_time_limits_in_suspensions()
         while self._unsaved_records:
@@ -183,6 +197,20 @@ class AgentService:
         self._health_task = self._loop.create_task(self._health.run())
         self._health_task.add_done_callback(self._finish_task)
         await self._health.has_results.wait()  # A restart must not return a failing node to use.
+
+    def set_hooks(
+        self,
+        hooks: tuple[Hook, ...],
+        health_hooks: tuple[HealthHook, ...],
+        open_file: Callable[[], FormerOwnerFile],
+    ) -> None:
+        self._hook_runner.set_hooks(hooks)
+        self._health.set_hooks(health_hooks)
+        if hooks and self._former_owner_file is None:
+            self._former_owner_file = open_file()
+            if (grant := self._fence.active_grant) is not None:
+                self._former_owner_file.save_request(RunHooks(grant.owner, grant.user))
+            self._fence.enable_hooks()
 
     async def stop(self) -> None:
         """Kill every process, and send the outcomes and a last report to the peers that are connected."""
@@ -237,7 +265,12 @@ class AgentService:
         self._receive_pending_outcomes()
         self._apply_effects(self._fence.handle_scheduler_message(message, read_clock_s()))
         if isinstance(message, Revoke) and message.next_user:
-            self._pool.look_up_account(message.next_user)
+            self._pool.expect_user(message.next_user)
+
+    def _expect_command(self, query: ProgramQuery, uses_mpi: bool) -> None:
+        self._pool.expect_user(query.user)
+        if uses_mpi:
+            self.launcher.mpi_program = query.program
 
     def _handle_pilot(self, connection: Connection, message: PilotToAgent) -> None:
         if isinstance(message, ReadOutput):
@@ -317,7 +350,8 @@ class AgentService:
                 self._apply_effects(self._fence.handle_rank_output_error(message.error, read_clock_s()))
             else:
                 self._answer_output_request(message.request_id, message.data)
-        self._apply_endings(endings)
+        if endings or not all(isinstance(message, RankStarted) for message in messages):
+            self._apply_endings(endings)
 
     async def _apply_held_ending(self, sentinel: Sentinel, ending: AttemptEnded) -> None:
         outcome = replace(ending.outcome, kind=await sentinel.classify_kill())
@@ -399,7 +433,8 @@ class AgentService:
             self._logins.start_sweep()
         for request_id in list(self._output_requests):
             self._answer_output_request(request_id, None)
-        self._apply_endings(self._read_spooled_endings(grant))
+        if not (containment.is_emptied and grant.queue_id) or self._held_ending_tasks:
+            self._apply_endings(self._read_spooled_endings(grant))
         self.launcher.handle_containment_end()
         self._grant = None
         self._apply_effects(self._fence.handle_containment_end(read_clock_s(), containment.error))
@@ -437,9 +472,15 @@ class AgentService:
             containment.kill()
             self._apply_effects(self._fence.handle_rank_start(False, read_clock_s()))
 
+    def _insert_container_launcher(self, start: StartProcess) -> None:
+        if self._container_command and CONTAINER_VARIABLE in start.command.environment:
+            run_directory = str(self._spool.run_directory.absolute())
+            start.command = insert_launcher(start.command, self._container_command, run_directory)
+
     def _send_run_command(self, command: AgentToSupervisor) -> None:
         if isinstance(command, StartProcess):
             command.spool_offset = self._rank_spool.get_offset(command.attempt_id)
+            self._insert_container_launcher(command)
         if self._containment is not None:
             self._containment.send(command)
 
@@ -476,6 +517,7 @@ class AgentService:
                     pass  # It has already ended.
                 case StartProcess() if self._grant is not None and self._grant.queue_id:
                     effect.spool_offset = self._spool.reserve_cell(self._grant.epoch, effect.attempt_id)
+                    self._insert_container_launcher(effect)
                     self._containment.send(effect)
                 case StartProcess():
                     self._start_command(self._containment, effect)
@@ -486,6 +528,8 @@ class AgentService:
                     self._exit_timer = self._loop.call_later(
                         _FIRST_EXIT_SAMPLE_INTERVAL_S, self._sample_exit, self._containment, None
                     )
+                    if not self._is_stopping:
+                        self._pool.create_spare()
                     # The spool of an agent in a batch job can end with the job.
                     if not self._is_stopping and self._sentinel is None:
                         self._deferral.begin(MAX_DEFERRAL_S)
@@ -493,7 +537,9 @@ class AgentService:
                     self._containment.send(replace(effect, is_final=True))
                     self._deferral.begin(MAX_DEFERRAL_S)
                 case SetKillTimer():
-                    self._containment.set_kill_timer(effect.kill_at_s, self._fence.close_extension_end_s)
+                    self._containment.set_kill_timer(
+                        effect.kill_at_s, self._fence.close_extension_end_s, self._fence.return_at_s
+                    )
                     if (grant := self._fence.active_grant) is not None and grant.rank_command is not None:
                         self._containment.send(CheckExits(effect.kill_at_s - STALL_TOLERANCE_S))
                 case _:

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import assert_never
 
 from nodelease.allocation.workload import Progress, Workload, is_useful_size
@@ -57,7 +57,7 @@ class Negotiator:
         self.is_store_unreachable = False  # The lease then expires, so that the pilot moves to another host.
         self.open_submission_count = 0  # Of the calls that may still add tasks.
         self._timeouts = timeouts
-        self._policy = policy
+        self.policy = policy
         self._cluster_clock = PeerClock()
         self._messages: list[PilotToScheduler] = []
         self._reclaimed_nodes: set[str] = set()
@@ -72,6 +72,7 @@ class Negotiator:
         self._next_renewal_s = -math.inf
         self._reported_demand = (0, False, list[NodeSize](), 0)  # As `_get_demand` returns it.
         self._needs_all_costs = True
+        self._attached_version = (0, 0)  # Of the latest `Allocation` whose attachment it has reported.
 
     def is_releasing(self, node: str) -> bool:
         """Return whether `node` is given up, and the scheduler has not revoked it yet."""
@@ -113,6 +114,10 @@ class Negotiator:
         allocation, workload = self.allocation, self.workload
         if allocation is None or workload is None or allocation.phase != "active":
             return
+        is_awaited = allocation.awaits_attachment and allocation.version != self._attached_version
+        if is_awaited and not any(self._iterate_unattached_nodes(workload)):
+            self._attached_version = allocation.version
+            self._renew_lease(now_s)
         if self._reclaimed_nodes:
             drained = [
                 node
@@ -142,6 +147,10 @@ class Negotiator:
             self._withdraw_releases()  # Last, because the workload has not seen the nodes that it adds.
         elif self._get_demand(self._get_progress()) != self._reported_demand:
             self._renew_lease(now_s)
+
+    def _iterate_unattached_nodes(self, workload: Workload) -> Iterator[str]:
+        grants = self.allocation.nodes if self.allocation and self.allocation.awaits_attachment else ()
+        return (grant.node for grant in grants if grant.is_urgent and not workload.is_attached(grant.node))
 
     def _record_cluster_time(self, cluster_time_s: float, now_s: float) -> None:
         self._cluster_clock.record_reading(cluster_time_s, now_s)
@@ -219,6 +228,7 @@ class Negotiator:
         if self.workload is not None:
             renew.allocation_version = self.allocation.version if self.allocation else None
             renew.seal_id = self._get_confirmed_seal_id()
+            renew.unattached_nodes = list(self._iterate_unattached_nodes(self.workload))
             renew.losses = self.workload.take_losses()
             nodes = self.workload.take_changed_nodes()
             if self._needs_all_costs:
@@ -287,7 +297,7 @@ class Negotiator:
         candidates = {
             node
             for node, grant in self.grants.items()
-            if grant.reclaim_time_s is None and grant.is_reachable and not grant.is_loan
+            if grant.reclaim_time_s is None and grant.is_reachable and not (grant.is_loan or grant.is_urgent)
         }
         replacements: dict[str, str] = {}
         for kill_time_s, nodes in nodes_by_time.items():
@@ -325,9 +335,9 @@ class Negotiator:
         idle_nodes = []
         for node in sorted(kept_nodes, key=lambda node: node not in unfit_nodes):
             is_loan = self.grants[node].is_loan
-            is_idle = (workload.get_idle_time_s(node) or 0.0) >= self._policy.idle_release_s
+            is_idle = (workload.get_idle_time_s(node) or 0.0) >= self.policy.idle_release_s
             is_unused = node in unfit_nodes or (is_idle and allocation.is_contended)
-            if is_unused and (is_loan or surplus_count > 0):
+            if is_unused and (is_loan or surplus_count > 0) and not self.grants[node].is_urgent:
                 idle_nodes.append(node)
                 surplus_count -= not is_loan
                 description = self.grants[node].description

@@ -17,6 +17,8 @@ class Progress(NamedTuple):
     wait_reason: str = ""
     worker_slot_s: float = 0.0
     killed_worker_count: int = 0
+    has_succeeded: bool = False
+    preempted_slot_s: float = 0.0
 
 
 class NodeRelease(NamedTuple):
@@ -41,6 +43,9 @@ class Workload(Protocol):
 
     def get_idle_time_s(self, node: str) -> float | None:
         """Return how long `node` has been empty, or None if an attempt may be running there."""
+
+    def is_attached(self, node: str) -> bool:
+        """Return whether the agent of `node` accepts tasks."""
 
     def get_cost(self, node: str, clock_offset_s: float) -> NodeCost:
         """Return the cost of `node`. Cluster time is the local clock plus `clock_offset_s`."""

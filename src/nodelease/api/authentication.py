@@ -5,10 +5,13 @@ import contextlib
 import hmac
 import time
 from collections.abc import Awaitable, Callable
-from typing import Protocol, get_args
+from typing import TYPE_CHECKING, Protocol, get_args
 
 import msgspec
 
+from nodelease.api.audit import AuditEntry, create_entry_key
+from nodelease.api.roles import create_login_principal
+from nodelease.api.unix_accounts import AccountCache
 from nodelease.config import SiteConfig
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import (
@@ -16,11 +19,12 @@ from nodelease.protocol.errors import (
     ForbiddenError,
     InvalidInputError,
     NotFoundError,
+    RefusedError,
     UnauthenticatedError,
     UnavailableError,
 )
 from nodelease.protocol.identifiers import validate_name
-from nodelease.protocol.resources import Principal, Role
+from nodelease.protocol.resources import Actor, Principal, Role
 from nodelease.protocol.tokens import (
     DEFAULT_LIFETIME_S,
     TOKEN_ID_LENGTH,
@@ -31,10 +35,20 @@ from nodelease.protocol.tokens import (
     hash_token,
 )
 
+if TYPE_CHECKING:
+    from nodelease.api.oidc import OidcVerifier
+
 CACHE_LIFETIME_S = 5.0  # A revocation reaches every server within this time.
 REFRESH_INTERVAL_S = 2.0  # Of each cached token, also while no call uses it.
 LOOKUP_TIMEOUT_S = 3.0  # Of a token whose cache entry has expired.
+GROUP_TIMEOUT_S = 0.25  # The longest that a slow name service delays a user's first call.
 MAX_CONCURRENT_LOOKUPS = 4  # Of tokens that are not cached, so that wrong ones cannot overload the store.
+ROLE_TIMEOUT_S = 3.0  # For the groups of an OIDC token's user.
+LOGIN_RETENTION_S = (
+    3600.0  # After its expiry. A delayed copy of a write can then restore only an expired token.
+)
+MAX_USER_LOGIN_COUNT = 100  # Stored ones.
+MAX_DELETED_LOGIN_COUNT = 4  # By each login, which so deletes more than it adds.
 
 _ROLE_ORDER = get_args(Role)
 
@@ -44,8 +58,9 @@ class TokenStore(Protocol):
 
     async def get(self, key: str) -> bytes | None: ...
     async def get_prefix(self, prefix: str) -> dict[str, bytes]: ...
-    async def put(self, key: str, value: bytes) -> None: ...
-    async def put_if_absent(self, key: str, value: bytes) -> bytes: ...
+    async def put(self, key: str, value: bytes, other_puts: dict[str, bytes]) -> None: ...
+    async def put_if_absent(self, key: str, value: bytes, other_puts: dict[str, bytes]) -> bytes: ...
+    async def delete(self, key: str) -> None: ...
 
 
 class Authenticator:
@@ -54,28 +69,89 @@ class Authenticator:
         config: SiteConfig,
         store_client: TokenStore,
         save_revocation: Callable[[str, bytes], Awaitable[None]] | None = None,
+        *,
+        needs_groups: bool = False,
     ) -> None:
         """`save_revocation` gets the digest and the stored record before a revocation is acknowledged."""
         self._save_revocation = save_revocation
-        self._admin_digest = config.admin_token_sha256.strip().lower().encode()
-        self._admin = Principal(config.admin_user, "admin")
-        self._store = store_client
+        self.store = store_client
+        self._accounts, self._needs_groups = AccountCache(), needs_groups
         self._cache: dict[str, tuple[Principal, float]] = {}  # By digest, with the time of expiry.
         self._refreshers: dict[str, asyncio.Task[None]] = {}
         self._lookup_semaphore = asyncio.Semaphore(MAX_CONCURRENT_LOOKUPS)
+        self._oidc: OidcVerifier | None = None
+        self.apply_config(config)
+
+    def apply_config(self, config: SiteConfig) -> None:
+        self.config = config
+        if self._oidc is not None and self._oidc.issuer_settings != config.auth.issuer_settings:
+            self._oidc.close()
+            self._oidc = None
+        if self._oidc is None and config.auth.oidc_issuer is not None:
+            from nodelease.api import oidc  # Its library would delay the start of each pilot.
+
+            self._oidc = oidc.OidcVerifier(config.auth)
+        self._admin_digest = config.admin_token_sha256.strip().lower().encode()
+        self._admin = Principal(
+            config.admin_user, "admin", token_id=self._admin_digest[:TOKEN_ID_LENGTH].decode()
+        )
 
     async def authenticate(self, secret: str) -> Principal:
+        principal = await self._verify_token(secret)
+        if not self._needs_groups:
+            return principal
+        account = await self._accounts.find_account(principal.user, GROUP_TIMEOUT_S)
+        return msgspec.structs.replace(principal, groups=account.groups if account else None)
+
+    async def _verify_token(self, secret: str) -> Principal:
         digest = hash_token(secret)
         if hmac.compare_digest(digest.encode(), self._admin_digest):
             return self._admin
+        if self._oidc is not None and secret.count(".") == 2 and secret.startswith("ey"):
+            return await self._verify_oidc_token(self._oidc, secret, digest)
         principal = await self._find_principal(digest)
         if principal.expiry_time is not None and time.time() >= principal.expiry_time:
             date = time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime(principal.expiry_time))
-            raise UnauthenticatedError(
-                f"the token of {principal.user} expired on {date}; an administrator creates a new one with "
-                "`nodelease token create`"
-            )
+            remedy = "an administrator creates a new one with `nodelease token create`"
+            remedy = "run `nodelease login`" if principal.is_login else remedy
+            raise UnauthenticatedError(f"the token of {principal.user} expired on {date}; {remedy}")
         return principal
+
+    async def _verify_oidc_token(self, verifier: "OidcVerifier", secret: str, digest: str) -> Principal:
+        user, expiry_time = await verifier.verify_token(secret)
+        if time.time() >= expiry_time:
+            raise UnauthenticatedError("the OIDC token has expired; get a new one from its issuer")
+        try:
+            validate_name(self.config.auth.oidc_user_claim, user)
+        except InvalidInputError as error:
+            raise UnauthenticatedError(f"the OIDC token names no Unix account: {error}") from None
+        if (account := await self._accounts.find_account(user, ROLE_TIMEOUT_S, awaits_refresh=True)) is None:
+            raise UnavailableError(f"the name service has not answered for {user=}")
+        principal = create_login_principal(self.config, user, account)
+        return msgspec.structs.replace(principal, token_id=digest[:TOKEN_ID_LENGTH], expiry_time=expiry_time)
+
+    async def add_login_token(self, digest: str, token: Token, actor: Actor | None = None) -> None:
+        """Each munged detects only the replays that it sees itself, so the store decides."""
+        stored = {
+            key: _decode_record(value).token
+            for key, value in (await self.store.get_prefix(TOKEN_PREFIX)).items()
+        }
+        if token.id == self._admin.token_id or any(other.id == token.id for other in stored.values()):
+            raise UnauthenticatedError("the credential is replayed: its token exists")
+        logins = {key: other for key, other in stored.items() if other.is_login}
+        old_keys = [
+            key for key, other in logins.items() if (other.expiry_time or 0) + LOGIN_RETENTION_S < time.time()
+        ]
+        if sum(logins[key].user == token.user for key in logins.keys() - old_keys) >= MAX_USER_LOGIN_COUNT:
+            raise RefusedError(
+                f"{token.user} has {MAX_USER_LOGIN_COUNT=} recent logins; keep using the latest"
+            )
+        for key in old_keys[:MAX_DELETED_LOGIN_COUNT]:
+            await self.store.delete(key)
+        value = msgspec.json.encode(TokenRecord(1, token))
+        audit_puts = _create_audit_puts(actor, "logged_in", token)
+        if await self.store.put_if_absent(TOKEN_PREFIX + digest, value, audit_puts) != value:
+            raise UnauthenticatedError("the credential is replayed: its token exists")
 
     async def _find_principal(self, digest: str) -> Principal:
         if digest not in self._cache:
@@ -101,7 +177,7 @@ class Authenticator:
         finally:
             del self._refreshers[digest]
 
-    async def create_token(self, spec: TokenSpec) -> Token:
+    async def create_token(self, spec: TokenSpec, actor: Actor | None = None) -> Token:
         if spec.user == "root" and self._admin.user != "root":
             raise InvalidInputError(
                 f"user='root' would run commands as root, which needs admin_user = \"root\" in the site "
@@ -118,13 +194,14 @@ class Authenticator:
         )
         # A delayed retry must not undo a revocation.
         value = msgspec.json.encode(TokenRecord(1, token))
-        stored = _decode_record(await self._store.put_if_absent(TOKEN_PREFIX + spec.sha256, value))
+        audit_puts = _create_audit_puts(actor, "token_created", token)
+        stored = _decode_record(await self.store.put_if_absent(TOKEN_PREFIX + spec.sha256, value, audit_puts))
         if stored != TokenRecord(1, msgspec.structs.replace(token, create_time=stored.token.create_time)):
             raise ConflictError(f"the token with id={token.id!r} is revoked or differs; use a new secret")
         return stored.token
 
     async def list_tokens(self) -> list[Token]:
-        records = await self._store.get_prefix(TOKEN_PREFIX)
+        records = await self.store.get_prefix(TOKEN_PREFIX)
         tokens = [record.token for record in map(_decode_record, records.values()) if not record.is_revoked]
         return sorted(tokens, key=lambda token: token.create_time)
 
@@ -132,31 +209,48 @@ class Authenticator:
         """Return the stored values, by digest."""
         return {
             key.removeprefix(TOKEN_PREFIX): value
-            for key, value in (await self._store.get_prefix(TOKEN_PREFIX)).items()
+            for key, value in (await self.store.get_prefix(TOKEN_PREFIX)).items()
             if _decode_record(value).is_revoked
         }
 
-    async def revoke_token(self, token_id: str) -> Token:
-        for key, record in (await self._store.get_prefix(TOKEN_PREFIX + token_id)).items():
-            if (token := _decode_record(record).token).id == token_id:
-                # The record stays, so that a retry after a lost answer succeeds too.
-                value = msgspec.json.encode(TokenRecord(1, token, is_revoked=True))
-                await self._store.put(key, value)
-                self._cache.pop(digest := key.removeprefix(TOKEN_PREFIX), None)
-                if self._save_revocation is not None:
-                    await self._save_revocation(digest, value)
-                return token
-        raise NotFoundError(f"no token has id={token_id!r}")
+    async def revoke_token(self, token_id: str, actor: Actor | None = None) -> Token:
+        """A client chooses its digest, so concurrent calls can create several tokens with one id."""
+        records = await self.store.get_prefix(TOKEN_PREFIX + token_id)
+        tokens = {key: _decode_record(record).token for key, record in records.items()}
+        # The records stay, so that a retry after a lost answer succeeds too.
+        values = {
+            key.removeprefix(TOKEN_PREFIX): msgspec.json.encode(TokenRecord(1, token, is_revoked=True))
+            for key, token in tokens.items()
+            if token.id == token_id
+        }
+        if not values:
+            raise NotFoundError(f"no token has id={token_id!r}")
+        for digest, value in values.items():
+            key = TOKEN_PREFIX + digest
+            await self.store.put(key, value, _create_audit_puts(actor, "token_revoked", tokens[key]))
+            self._cache.pop(digest, None)
+        if self._save_revocation is not None:
+            for digest, value in values.items():
+                await self._save_revocation(digest, value)
+        return min(tokens.values(), key=lambda token: token.create_time)
 
     async def _load_principal(self, digest: str) -> Principal:
         expires_at_s = read_clock_s() + CACHE_LIFETIME_S  # The answer can be as old as the lookup.
-        value = await self._store.get(TOKEN_PREFIX + digest)
+        value = await self.store.get(TOKEN_PREFIX + digest)
         if value is None or (record := _decode_record(value)).is_revoked:
             self._cache.pop(digest, None)
-            raise UnauthenticatedError("the bearer token is unknown or revoked; check `token` in client.toml")
+            raise UnauthenticatedError(
+                "the bearer token is unknown or revoked; check `token` in client.toml, or log in again"
+            )
         token = record.token
         principal = Principal(
-            token.user, token.role, token.urgent_node_quota, token.has_default_quota, token.expiry_time
+            token.user,
+            token.role,
+            token.urgent_node_quota,
+            token.has_default_quota,
+            token.expiry_time,
+            token.id,
+            token.is_login,
         )
         self._cache[digest] = (principal, expires_at_s)
         if digest not in self._refreshers:
@@ -174,6 +268,13 @@ def require_role(principal: Principal, role: Role) -> None:
 def require_user(principal: Principal, user: str) -> None:
     if principal.role != "admin" and principal.user != user:
         raise ForbiddenError(f"this resource belongs to user {user}, and the token to user {principal.user}")
+
+
+def _create_audit_puts(actor: Actor | None, kind: str, token: Token) -> dict[str, bytes]:
+    if actor is None:
+        return {}
+    detail = f"token {token.id} of {token.user}, with the role {token.role}"
+    return {create_entry_key(): msgspec.json.encode(AuditEntry(actor, kind, None, detail, time.time()))}
 
 
 def _decode_record(value: bytes) -> TokenRecord:

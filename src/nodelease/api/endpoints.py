@@ -5,6 +5,7 @@ import inspect
 import re
 from collections.abc import Awaitable, Callable
 from typing import Annotated, Any, TypeVar, get_type_hints
+from urllib.parse import quote
 
 import msgspec
 from aiohttp import web
@@ -17,6 +18,7 @@ from nodelease.protocol.json_keys import require_unique_fields, require_unique_k
 from nodelease.protocol.resources import Duration, Principal, Role, Spec
 from nodelease.protocol.validation import create_validation_error
 
+PUBLIC_ROUTE_PREFIX = "public"  # A route whose name starts with it needs no token.
 MAX_BODY_BYTES = 8 * 2**20
 MAX_BODY_COMMA_COUNT = 20_000_000  # A decoded value takes about 50 bytes, however short its text is.
 MAX_WAIT_S = 3600.0  # A longer `wait` is shortened to it.
@@ -25,6 +27,7 @@ PRINCIPAL = web.RequestKey("principal", Principal)
 # Any endpoint accepts them.
 COMMON_QUERY_NAMES = frozenset(("wait", "call_id", "copy", "term", "relay_to", "queue_id"))
 CALL_ORDER = web.AppKey("call_order", CallOrder)
+MAX_AUDITED_PATH_LENGTH = 200
 
 CallId = Annotated[str, Meta(max_length=64)]
 Index = Annotated[int, Meta(ge=0, le=2**62)]
@@ -36,14 +39,14 @@ class Endpoint(web.AbstractRouteDef):
     """The first parameter of `function` is its context, and `body` is the JSON body. Any other parameter
     comes from the path if the path names it, and otherwise from the query.
 
-    `serve` answers a request whose token has `role`. By default, the context is the request.
+    `serve` answers a request whose token has `role`, or any without one. The default context is the request.
     """
 
     def __init__(
         self,
         method: str,
         path: str,
-        role: Role,
+        role: Role | None,
         function: Callable[..., Awaitable[object]],
         serve: Callable[["Endpoint", web.Request], Awaitable[web.Response]] | None = None,
         max_body_bytes: int = MAX_BODY_BYTES,
@@ -58,10 +61,14 @@ class Endpoint(web.AbstractRouteDef):
         self.parameters = [parameter for parameter in parameters if parameter.name != "body"]
 
     def register(self, router: web.UrlDispatcher) -> list[web.AbstractRoute]:
-        return web.route(self.method, self.path, self._handle_request).register(router)
+        options: dict[str, Any] = (
+            {} if self.role else {"name": PUBLIC_ROUTE_PREFIX + self.path.replace("/", "-")}
+        )
+        return web.route(self.method, self.path, self._handle_request, **options).register(router)
 
     async def _handle_request(self, request: web.Request) -> web.Response:
-        require_role(get_principal(request), self.role)
+        if self.role is not None:
+            require_role(get_principal(request), self.role)
         if (byte_count := request.content_length or 0) > self.max_body_bytes:
             raise TooLargeError(
                 f"the request body has {byte_count} bytes, above the limit of {self.max_body_bytes}; split it"
@@ -91,7 +98,7 @@ class Endpoint(web.AbstractRouteDef):
         for parameter in self.parameters:
             name = parameter.name
             if text := request.match_info.get(name) or request.query.get(name):
-                arguments[name] = _convert_parameter(name, text, self.types[name])
+                arguments[name] = convert_parameter(name, text, self.types[name])
             elif parameter.default is inspect.Parameter.empty:
                 raise InvalidInputError(f"the query parameter {name} is required")
         if "wait" in arguments:
@@ -113,12 +120,16 @@ class Endpoint(web.AbstractRouteDef):
                 )
 
 
+def describe_call(method: str, path: str) -> str:
+    return f"{method} {quote(path[:MAX_AUDITED_PATH_LENGTH], safe='/@:', errors='replace')}"
+
+
 def parse_copy(request: web.Request) -> tuple[str | None, int]:
     """Return the id of an ordered call, and the number of this copy."""
     if "call_id" not in request.query:
         return None, 0
-    call_id = _convert_parameter("call_id", request.query["call_id"], CallId)
-    return call_id, _convert_parameter("copy", request.query.get("copy", "0"), Index)
+    call_id = convert_parameter("call_id", request.query["call_id"], CallId)
+    return call_id, convert_parameter("copy", request.query.get("copy", "0"), Index)
 
 
 def get_body_bytes(endpoint: Endpoint, request: web.Request) -> int:
@@ -162,7 +173,7 @@ def decode_body(body: bytes, body_type: type[ValueT]) -> ValueT:
         raise InvalidInputError(f"the request body is not valid JSON: {error}") from None
 
 
-def _convert_parameter(name: str, text: str, value_type: Any) -> Any:
+def convert_parameter(name: str, text: str, value_type: Any) -> Any:
     try:
         return msgspec.convert(text, value_type, strict=False)
     except msgspec.ValidationError as error:

@@ -3,13 +3,13 @@
 import inspect
 import re
 from collections.abc import Sequence
-from importlib.metadata import version
 from typing import Any
 
 import msgspec
 
 from nodelease.api.endpoints import Endpoint
 from nodelease.protocol.resources import ErrorBody
+from nodelease.protocol.version import VERSION
 
 
 def build_document(endpoints: Sequence[Endpoint]) -> dict[str, Any]:
@@ -27,7 +27,7 @@ def build_document(endpoints: Sequence[Endpoint]) -> dict[str, Any]:
         paths.setdefault(endpoint.path, {})[endpoint.method.lower()] = operation
     return {
         "openapi": "3.1.0",
-        "info": {"title": "nodelease", "version": version("nodelease")},
+        "info": {"title": "nodelease", "version": VERSION},
         "paths": paths,
         "security": [{"token": []}],
         "components": {
@@ -54,8 +54,9 @@ def _build_operation(endpoint: Endpoint, schemas: dict[str, Any], error_schema: 
             parameters.append({"name": name, "in": "query", "required": is_required, "schema": schema})
     is_binary = endpoint.types["return"] is bytes
     content = {"application/octet-stream": {}} if is_binary else _build_json_content(schemas["return"])
-    operation = {
-        "description": f"{inspect.getdoc(endpoint.function) or ''} Role: `{endpoint.role}`.".strip(),
+    role_text = f"Role: `{endpoint.role}`." if endpoint.role else ""
+    operation: dict[str, Any] = {
+        "description": f"{inspect.getdoc(endpoint.function) or ''} {role_text}".strip(),
         "parameters": parameters,
         "responses": {
             "200": {"description": "The result.", "content": content},
@@ -63,6 +64,8 @@ def _build_operation(endpoint: Endpoint, schemas: dict[str, Any], error_schema: 
             "default": {"description": "An error.", "content": _build_json_content(error_schema)},
         },
     }
+    if endpoint.role is None:
+        operation["security"] = []
     if "body" in schemas:
         operation["requestBody"] = {"content": _build_json_content(schemas["body"])}
     return operation

@@ -8,11 +8,20 @@ from collections.abc import Iterable
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
+from msgspec.structs import replace
 
 from nodelease.api.authentication import Authenticator
 from nodelease.api.call_order import CallOrder
 from nodelease.api.call_pacing import CallPacer
-from nodelease.api.endpoints import CALL_ORDER, MAX_BODY_BYTES, PRINCIPAL, Endpoint, create_response
+from nodelease.api.endpoints import (
+    CALL_ORDER,
+    MAX_BODY_BYTES,
+    PRINCIPAL,
+    PUBLIC_ROUTE_PREFIX,
+    Endpoint,
+    create_response,
+    get_principal,
+)
 from nodelease.api.idle_connections import IDLE_TIMEOUT_S, IdleConnections
 from nodelease.api.openapi import build_document
 from nodelease.protocol.batches import BATCH_PATH, URGENT_PATH
@@ -28,7 +37,6 @@ from nodelease.protocol.tokens import Token, TokenSpec
 from nodelease.transport.endpoints import reserve_port
 from nodelease.transport.tls import Identity, create_context
 
-PUBLIC_ROUTE_PREFIX = "public"  # A route whose name starts with it needs no token.
 URGENT_PATHS = ("/v1/clock", URGENT_PATH, BATCH_PATH)  # Their calls wait behind no other call of their user.
 
 _AUTHENTICATOR = web.AppKey("authenticator", Authenticator)
@@ -150,7 +158,7 @@ async def _authenticate(request: web.Request, handler: Handler) -> web.StreamRes
         await pacer.wait_for_turn(None)
         return await handler(request)
     try:
-        request[PRINCIPAL] = await _find_principal(request)
+        request[PRINCIPAL] = replace(await _find_principal(request), source_address=request.remote or "")
     except UnauthenticatedError:
         await pacer.wait_for_turn(None)
         raise
@@ -177,7 +185,7 @@ async def _find_principal(request: web.Request) -> Principal:
 
 
 async def _create_token(request: web.Request, body: TokenSpec) -> Token:
-    return await request.app[_AUTHENTICATOR].create_token(body)
+    return await request.app[_AUTHENTICATOR].create_token(body, get_principal(request).actor)
 
 
 async def _list_tokens(request: web.Request) -> list[Token]:
@@ -185,4 +193,4 @@ async def _list_tokens(request: web.Request) -> list[Token]:
 
 
 async def _revoke_token(request: web.Request, id: str) -> Token:
-    return await request.app[_AUTHENTICATOR].revoke_token(id)
+    return await request.app[_AUTHENTICATOR].revoke_token(id, get_principal(request).actor)

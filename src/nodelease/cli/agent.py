@@ -64,7 +64,7 @@ def run_agent_daemon(
         typer.Option(help="With --service: where pilots serve their task API. Default: the host name."),
     ] = None,
 ) -> None:
-    """Run an agent in the foreground. SIGTERM kills its processes and ends it."""
+    """Run an agent in the foreground. SIGHUP reloads its configuration, and SIGTERM ends it with its work."""
     from nodelease.agent.main import AgentOptions, run_agent
     from nodelease.agent.service_host import run_service_host
     from nodelease.config import load_site_config
@@ -106,6 +106,6 @@ def run_agent_daemon(
         is_dedicated=is_dedicated,
         uses_cgroups=uses_cgroups,
     )
-    start_agent = START_AGENT.get(lambda path, options: run_agent(load_site_config(path), options))
+    start_agent = START_AGENT.get(lambda path, options: run_agent(load_site_config(path), options, path))
     if exit_code := start_agent(config_path, options):
         raise typer.Exit(exit_code)

@@ -39,7 +39,7 @@ def run_agent_process() -> NoReturn:
         data, type=tuple[Path, AgentOptions], dec_hook=lambda _, path: Path(os.fsdecode(path))
     )
     try:
-        sys.exit(run_agent(load_site_config(config_path), options))
+        sys.exit(run_agent(load_site_config(config_path), options, config_path))
     except (NodeleaseError, OSError) as error:
         agent_error = error
 

@@ -52,6 +52,10 @@ ExportOption = Annotated[
 DirectoryOption = Annotated[
     Path | None, typer.Option(metavar="DIR", help="Where the command starts. Default: the current directory.")
 ]
+ContainerOption = Annotated[
+    str | None,
+    typer.Option(metavar="IMAGE", help="Start the command in this image, with the site's launcher."),
+]
 FollowOption = Annotated[bool, typer.Option("--follow", "-f", help="Keep printing until the command ends.")]
 
 

@@ -8,7 +8,12 @@ from nodelease.cli.display import format_duration, format_time
 from nodelease.protocol.errors import NodeleaseError, format_field
 
 # Any other option is the field's name with dashes, and without `is_` or the unit `_s`.
-_IRREGULAR_OPTIONS = {"labels": "--label", "signal_number": "--signal", "all_nodes": "--all"}
+_IRREGULAR_OPTIONS = {
+    "labels": "--label",
+    "signal_number": "--signal",
+    "all_nodes": "--all",
+    "ignored_sbatch_options": "--ignore-sbatch",
+}
 
 
 def format_error(error: NodeleaseError, options: Collection[str]) -> str:

@@ -52,12 +52,20 @@ def start_cluster(
     state_directory: StateDirectoryOption = None,
 ) -> None:
     """Start a cluster, or resume a stopped one with its data and options. Returns when it is ready."""
-    timeouts, policy, node = _parse_settings(settings)
+    timeouts, policy, node, container = _parse_settings(settings)
     path = state_directory or get_default_state_directory()
     try:
         with _raise_on_termination(), _show_progress() as report_progress:
             cluster = LocalCluster.create(
-                path, nodes, slots, replicas, timeouts, policy, report_progress, node=node
+                path,
+                nodes,
+                slots,
+                replicas,
+                timeouts,
+                policy,
+                report_progress,
+                node=node,
+                container=container,
             )
     except KeyboardInterrupt:
         raise NodeleaseError(f"a signal interrupted the start; no process of {path} is running") from None
@@ -130,11 +138,13 @@ def _print_processes(processes: list[LocalProcess]) -> None:
 
 
 def _parse_settings(settings: list[str] | None) -> tuple[dict[str, object], ...]:
-    sections: dict[str, dict[str, object]] = {"timeouts": {}, "policy": {}, "node": {}}
+    sections: dict[str, dict[str, object]] = {"timeouts": {}, "policy": {}, "node": {}, "container": {}}
     for name, text in parse_assignments("--set", settings).items():
         section, _, key = name.partition(".")
         if section not in sections or not key.isidentifier():
-            raise InvalidInputError(f"--set={name!r} is not of the form timeouts.KEY, policy.KEY or node.KEY")
+            raise InvalidInputError(
+                f"--set={name!r} is not of the form timeouts.KEY, policy.KEY, node.KEY or container.command"
+            )
         try:
             json_text = text if text.startswith("[") else text.lower()
             sections[section][key] = msgspec.json.decode(json_text, type=bool | int | float | list[str])

@@ -14,7 +14,7 @@ from typer.core import TyperOption
 
 from nodelease.cli.common import COMMAND_LINE, JSON_OUTPUT, is_json_output, print_result
 from nodelease.cli.errors import format_error
-from nodelease.protocol.errors import InvalidInputError, NodeleaseError
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.resources import ErrorBody
 from nodelease.protocol.version import VERSION
 
@@ -29,20 +29,33 @@ NOUNS = {
     "reservation": "Guarantee a user nodes for urgent requests during a period.",
     "exec": "Start a step from inside an urgent request or a job.",
     "node": "List, drain and resume nodes.",
+    "maintenance": "List and cancel the maintenance windows of `node drain --start`.",
     "loan": "List the nodes that are lent to pilots.",
     "status": "Show the state of the cluster.",
     "dashboard": "Print the address of the dashboard, and open it in a browser.",
-    "events": "Show the history of node ownership.",
-    "usage": "Show the node-hours and the lost work of each user and pilot.",
+    "events": "Show the history of node ownership, and who has changed what.",
+    "usage": "Show the node-hours and the lost work of each user, pilot and account.",
+    "account": "Give projects their members, budgets and shares.",
+    "login": "Get a short-lived token through MUNGE.",
     "token": "Create and revoke users' tokens.",
     "simulate": "Replay a workload trace on virtual time.",
-    "site": "Create a site's certificates, enrol machines and rotate certificates.",
+    "site": "Create a site's certificates, and enrol, rotate or revoke them.",
     "doctor": "Check this machine: containment, certificates, clock and the store.",
     "store": "Run a store member.",
     "scheduler": "Run a scheduler replica.",
     "agent": "Run the agent of a node or of a service host.",
 }
-_NOUNS_WITHOUT_VERBS = {"dashboard", "doctor", "demo", "exec", "status", "events", "usage", "simulate"}
+_NOUNS_WITHOUT_VERBS = {
+    "dashboard",
+    "doctor",
+    "login",
+    "demo",
+    "exec",
+    "status",
+    "events",
+    "usage",
+    "simulate",
+}
 _JSON_HELP = "With --json, every command prints one JSON value on standard output, errors included."
 
 
@@ -75,6 +88,11 @@ def run_command(arguments: list[str]) -> int:
         return _report_error(NodeleaseError("the input has ended, or the command was interrupted"))
     except MemoryError:
         return _report_error(NodeleaseError("this process has run out of memory"))
+    except RuntimeError as error:
+        if str(error) != "can't start new thread":
+            raise
+        message = "this process cannot start a thread (see `ulimit -u`); a sent call may still take effect"
+        return _report_error(UnavailableError(message))
     except UnicodeError as error:
         return _report_error(InvalidInputError(f"a name or a file's text is not valid UTF-8: {error}"))
     except OSError as error:

@@ -9,8 +9,9 @@ import typer
 from nodelease.cli.common import ConfigOption, print_fields, print_result, print_table
 from nodelease.cli.connection import create_duration_option, open_client, parse_duration_option
 from nodelease.cli.display import format_assignments, format_nodes, format_time
+from nodelease.cli.maintenance import print_windows
 from nodelease.client.times import parse_time
-from nodelease.protocol.errors import NotFoundError
+from nodelease.protocol.errors import InvalidInputError, NotFoundError
 from nodelease.protocol.history import NodeHistory, Ownership
 from nodelease.protocol.resources import Node, NodeState
 
@@ -75,12 +76,32 @@ def drain_nodes(
     host_lists: NodesArgument,
     grace: Annotated[str | None, create_duration_option("The most time that pilots' tasks get.")] = None,
     reason: Annotated[str, typer.Option(help="Shown by `node list`.")] = "",
+    start: Annotated[
+        str | None, typer.Option(metavar="TIME", help="Of a maintenance window, such as '2027-01-08 14:30'.")
+    ] = None,
+    duration: Annotated[str | None, create_duration_option("Of the window.")] = None,
+    name: Annotated[str | None, typer.Option("--name", metavar="NAME", help="Of the window.")] = None,
     config: ConfigOption = None,
 ) -> None:
-    """Take nodes out of service. Pilots requeue the tasks that do not finish in time."""
+    """Take nodes out of service, now or for a maintenance window. Pilots requeue their unfinished tasks."""
+    names, grace_s = _expand_host_lists(host_lists), parse_duration_option("--grace", grace)
+    if (start, duration, name) == (None, None, None):
+        with open_client(config) as client:
+            _print_nodes(client.drain_nodes(names, grace_s=grace_s, reason=reason))
+        return
+    if start is None or duration is None:
+        raise InvalidInputError("a maintenance window needs both --start and --duration")
+    if grace_s is not None:
+        raise InvalidInputError("--grace does not apply with --start: tasks can run until the window starts")
     with open_client(config) as client:
-        grace_s = parse_duration_option("--grace", grace)
-        _print_nodes(client.drain_nodes(_expand_host_lists(host_lists), grace_s=grace_s, reason=reason))
+        window = client.create_maintenance(
+            names,
+            start_time=parse_time("--start", start) or 0.0,
+            duration_s=parse_duration_option("--duration", duration),
+            reason=reason,
+            name=name,
+        )
+    print_result(window, lambda: print_windows([window]))
 
 
 @app.command("resume")

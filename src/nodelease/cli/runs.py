@@ -5,7 +5,7 @@ import inspect
 import shlex
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Annotated, Any
 
 import typer
@@ -20,6 +20,7 @@ from nodelease.cli.common import (
     print_table,
 )
 from nodelease.cli.connection import (
+    ContainerOption,
     FollowOption,
     PriorityOption,
     create_duration_option,
@@ -37,15 +38,36 @@ from nodelease.cli.display import (
 from nodelease.cli.run_output import ChunkReader, OutputReader
 from nodelease.client.client import Client
 from nodelease.client.runs import RunOptions, has_ended
+from nodelease.client.times import parse_time
 from nodelease.protocol.errors import InvalidInputError, RefusedError
 from nodelease.protocol.message import SignalTarget
-from nodelease.protocol.resources import Job, Run
+from nodelease.protocol.resources import Job, MpiMode, Run
 
 IdArgument = Annotated[str, typer.Argument(metavar="ID")]
 IdOption = Annotated[
     str | None, typer.Option("--id", help="Sending this id again starts nothing new. Default: a random one.")
 ]
-WalltimeOption = Annotated[str, create_duration_option("The command is killed this long after its start.")]
+BatchScriptOption = Annotated[
+    bool,
+    typer.Option(
+        "--batch-script", help="COMMAND is a Slurm script. These options override its #SBATCH lines."
+    ),
+]
+IgnoredSbatchOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--ignore-sbatch", metavar="NAME,...", help="Skip these options of #SBATCH and srun, such as qos."
+    ),
+]
+RunExportOption = Annotated[
+    str | None,
+    typer.Option(
+        metavar="ALL|NONE|NAME,...", help="Which of your variables the command inherits. Default: ALL."
+    ),
+]
+WalltimeOption = Annotated[
+    str | None, create_duration_option("The command is killed this long after its start.")
+]
 RankOption = Annotated[
     int | None, typer.Option(min=0, metavar="N", help="The rank whose output is printed. Default: 0.")
 ]
@@ -60,11 +82,20 @@ NodeGpusOption = Annotated[
 NodeMemoryOption = Annotated[
     int | None, typer.Option("--memory-mb", min=0, metavar="N", help="Only nodes with at least this memory.")
 ]
+AccountOption = Annotated[
+    str | None, typer.Option(metavar="NAME", help="Who is charged. Default: your only account, if any.")
+]
+PreferLabelOption = Annotated[
+    str | None, typer.Option(metavar="KEY", help="Take as few values of this label as it can, such as racks.")
+]
 SameLabelOption = Annotated[
     str | None, typer.Option(metavar="KEY", help="All nodes have one value of this label, such as one rack.")
 ]
 RanksPerNodeOption = Annotated[
-    int, typer.Option(min=1, metavar="K", help="Processes on each node. An MPI program forms one world.")
+    int | None,
+    typer.Option(
+        min=1, metavar="K", help="Processes on each node, default 1. An MPI program forms one world."
+    ),
 ]
 OnceOption = Annotated[
     bool, typer.Option("--once", help="COMMAND runs on the first node only, and starts steps on the others.")
@@ -73,7 +104,8 @@ KillOnFailureOption = Annotated[
     bool, typer.Option("--kill-on-failure", help="End all ranks when one fails, as in an MPI world.")
 ]
 RestartsOption = Annotated[
-    int, typer.Option(min=0, metavar="N", help="If a node is lost, start again on N occasions at most.")
+    int | None,
+    typer.Option(min=0, metavar="N", help="If a node is lost, start again on N occasions at most."),
 ]
 SignalOption = Annotated[
     str | None, typer.Option("--signal", metavar="SIGNAL", help="The signal of --notice. Default: TERM.")
@@ -88,6 +120,12 @@ SignalTargetOption = Annotated[
         help="Who gets --signal. auto: every process but a handler's helpers, or a worker's main process.",
     ),
 ]
+GraceOption = Annotated[
+    str | None, create_duration_option("The most time that victims get. Default: a quarter of the deadline.")
+]
+MpiOption = Annotated[
+    MpiMode, typer.Option(case_sensitive=False, help="required: fail unless the ranks form one MPI world.")
+]
 QuietOption = Annotated[bool, typer.Option("--quiet", help="With --wait: do not print the command's output.")]
 
 
@@ -98,13 +136,17 @@ def _parse_run_options(
     gpus: NodeGpusOption = None,
     memory_mb: NodeMemoryOption = None,
     same_label: SameLabelOption = None,
-    ranks_per_node: RanksPerNodeOption = 1,
+    prefer_label: PreferLabelOption = None,
+    account: AccountOption = None,
+    ranks_per_node: RanksPerNodeOption = None,
     is_once: OnceOption = False,
     kill_on_failure: KillOnFailureOption = False,
-    restarts: RestartsOption = 0,
+    restarts: RestartsOption = None,
     signal_name: SignalOption = None,
     notice: NoticeOption = None,
     signal_target: SignalTargetOption = "auto",
+    container: ContainerOption = None,
+    mpi: MpiOption = "auto",
 ) -> RunOptions:
     if signal_name is not None and notice is None:
         raise InvalidInputError(
@@ -116,13 +158,17 @@ def _parse_run_options(
         gpus=gpus,
         memory_mb=memory_mb,
         same_label=same_label,
+        prefer_label=prefer_label,
+        account=account,
         ranks_per_node=ranks_per_node,
         is_once=is_once,
         kill_on_failure=kill_on_failure,
         restarts=restarts,
         signal_number=None if signal_name is None else parse_signal_option(signal_name),
         notice_s=parse_duration_option("--notice", notice),
-        signal_target=signal_target,
+        signal_target=None if signal_target == "auto" else signal_target,
+        container=container,
+        mpi=mpi,
     )
 
 
@@ -141,6 +187,12 @@ def expand_run_options(command: Callable[..., None]) -> Callable[..., None]:
     run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
     run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
     return run_command
+
+
+def require_size_options(nodes: int | None, walltime: str | None, *, is_batch_script: bool) -> None:
+    for option, value in () if is_batch_script else (("--nodes", nodes), ("--walltime", walltime)):
+        if value is None:
+            raise InvalidInputError(f"{option} is missing; only a --batch-script can state it itself")
 
 
 def print_runs(runs: Iterable[Run]) -> None:
@@ -166,6 +218,7 @@ def print_run_details(run: Run, extra_fields: dict[str, object]) -> None:
         {
             "id": run.id,
             "user": run.user,
+            "account": run.account,
             "state": run.state,
             "reason": run.reason,
             "command": shlex.join(run.argv),
@@ -173,12 +226,14 @@ def print_run_details(run: Run, extra_fields: dict[str, object]) -> None:
             "nodes": format_nodes(run.nodes),
             "ranks per node": run.ranks_per_node if run.ranks_per_node > 1 else None,
             "restarts": run.restart_count or None,
+            "SLURM_JOB_ID": run.slurm_job_id,
             "walltime": format_duration(run.walltime_s),
             "submitted": format_time(run.submit_time),
             "start": format_time(run.start_time),
             "end": format_time(run.end_time),
             **extra_fields,
             "ranks": _describe_ranks(run),
+            **_summarize_usage(run),
         }
     )
 
@@ -198,6 +253,25 @@ def print_run_state(run: Run) -> None:
         print(f"{run.id}: {run.state}" + (f" ({details})" if details else ""))
 
     print_result(run, print_text)
+
+
+def add_list_verb(noun_app: typer.Typer, list_runs: Callable[..., Sequence[Run]], help_text: str) -> None:
+    @noun_app.command("list", help=help_text)
+    def print_list(
+        state: Annotated[
+            list[str] | None, typer.Option("--state", metavar="STATE,...", help="Such as running or failed.")
+        ] = None,
+        user: Annotated[str | None, typer.Option("--user", metavar="USER", help="Only this user's.")] = None,
+        since: Annotated[
+            str | None, typer.Option(metavar="TIME", help="Submitted from, such as '2h ago'.")
+        ] = None,
+        until: Annotated[str | None, typer.Option(metavar="TIME", help="Submitted before.")] = None,
+        config: ConfigOption = None,
+    ) -> None:
+        since_time, until_time = parse_time("--since", since), parse_time("--until", until)
+        with open_client(config) as client:
+            runs = list_runs(client, states=state, user=user, since=since_time, until=until_time)
+        print_result(runs, lambda: print_runs(runs))
 
 
 def add_logs_verb(
@@ -262,6 +336,16 @@ def report_ended_run(run: Run, *, has_printed_output: bool = False) -> None:
         print_hint(f"`nodelease {noun} logs {run.id} --all` shows the output")
     if run.state != "succeeded":
         raise typer.Exit(RefusedError.exit_code if run.state == "refused" else 1)
+
+
+def _summarize_usage(run: Run) -> dict[str, str | None]:
+    cpu_times_s = [rank.cpu_time_s for rank in run.ranks if rank.cpu_time_s is not None]
+    peak_mb, node = max(((rank.peak_memory_mb or 0, rank.node) for rank in run.ranks), default=(0, ""))
+    extent = f" on {len(cpu_times_s)} of {len(run.ranks)} nodes" if len(cpu_times_s) < len(run.ranks) else ""
+    return {
+        "CPU time": f"{format_duration(sum(cpu_times_s))}{extent}" if cpu_times_s else None,
+        "peak memory": f"{peak_mb:.0f}MB in one process on {node}" if peak_mb else None,
+    }
 
 
 def _describe_ranks(run: Run) -> str:

@@ -81,6 +81,9 @@ def simulate_trace(
     reservation: Annotated[
         int, _declare_option("N", "Nodes reserved for the urgent requests during the whole replay.", 0)
     ] = _DEFAULTS.reserved_node_count,
+    preemptible_percent: Annotated[
+        int, _declare_option("N", "This share of the jobs is preemptible.", 0)
+    ] = _DEFAULTS.preemptible_percent,
     seed: Annotated[
         int, _declare_option("N", "The seed of the pilots and urgent requests.")
     ] = _DEFAULTS.seed,
@@ -114,6 +117,7 @@ def simulate_trace(
         headroom_node_count=headroom,
         headroom_limits_jobs=headroom_limits_jobs,
         reserved_node_count=reservation,
+        preemptible_percent=preemptible_percent,
         seed=seed,
     )
     scenario = create_scenario(read_trace(trace.expanduser()), parameters)
@@ -213,8 +217,7 @@ def _print_trace_summary(trace: TraceSummary) -> None:
 
 
 def _print_report(report: Report) -> None:
-    has_reservation = report.parameters.reserved_node_count > 0
-    columns = [_format_result(result, has_reservation=has_reservation) for result in report.policies]
+    columns = [_format_result(result, report.parameters) for result in report.policies]
     print_table(
         ["", *(POLICY_TITLES[result.policy] for result in report.policies)],
         ([name, *(column[name] for column in columns)] for name in columns[0]),
@@ -223,8 +226,12 @@ def _print_report(report: Report) -> None:
         print("\nUtilization includes pilots that always have a backlog; --pilots 0 leaves them out.")
 
 
-def _format_result(result: PolicyResult, *, has_reservation: bool) -> dict[str, str]:
-    waits_s = result.batch_wait_percentiles_s
+def _format_result(result: PolicyResult, parameters: Parameters) -> dict[str, str]:
+    waits_s, has_reservation = result.batch_wait_percentiles_s, parameters.reserved_node_count > 0
+    preemptions = {
+        "jobs preempted": f"{result.preemption_count:,}",
+        "  their repeated work, node-hours": f"{result.preempted_node_hours:,.0f}",
+    }
     return {
         "utilization": f"{result.utilization:.1%}",
         **{f"  {title}": f"{result.usage[usage]:.1%}" for usage, title in USAGE_TITLES.items()},
@@ -239,4 +246,5 @@ def _format_result(result: PolicyResult, *, has_reservation: bool) -> dict[str, 
         "all killed tasks, node-hours": f"{result.killed_task_node_hours:,.1f}",
         "pilots killed": f"{result.killed_pilot_count:,}",
         "  their run until then, node-hours": f"{result.killed_pilot_node_hours:,.0f}",
+        **(preemptions if parameters.preemptible_percent else {}),
     }

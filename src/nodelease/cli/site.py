@@ -7,12 +7,15 @@ from typing import Annotated
 
 import typer
 
-from nodelease.cli.common import SiteConfigOption, print_result
+from nodelease.cli.common import ConfigOption, SiteConfigOption, print_result, print_table
+from nodelease.cli.connection import open_client
+from nodelease.cli.display import format_time
 from nodelease.config import load_site_config
 from nodelease.deployment.authorities import DaemonKind, RotationStage, SiteDirectory, create_site
 from nodelease.directory_markers import list_shared_directories, write_site_id
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.host_lists import expand_host_list, format_host_list
+from nodelease.transport.reload_socket import request_reload
 
 app = typer.Typer()
 
@@ -70,12 +73,50 @@ def rotate_certificates(
 ) -> None:
     """Replace the authorities and all certificates, in the stages trust, issue and retire.
 
-    After each stage, distribute the bundles and restart the daemons one at a time.
+    After each stage, distribute the bundles, reload the daemons, and restart the store's members in turn.
     """
     site = SiteDirectory.open(directory)
     with _convert_file_errors(directory):
         site.rotate_certificates(stage)
     _print_bundles(directory, site.list_bundles())
+
+
+@app.command("reload")
+def reload_daemon(
+    pid: Annotated[
+        int, typer.Argument(metavar="PID", min=1, help="A scheduler, a service host or an agent.")
+    ],
+) -> None:
+    """Make a daemon of this machine read its configuration again, as SIGHUP does, and fail if it cannot."""
+    request_reload(pid)
+    print_result({"pid": pid}, f"Process {pid} has reloaded its configuration and certificates.")
+
+
+@app.command("revoke")
+def revoke_certificates(
+    host_list: Annotated[str, typer.Argument(metavar="NAMES", help="Compute nodes or service hosts.")],
+    config: ConfigOption = None,
+) -> None:
+    """Disconnect these machines, drain their nodes, and refuse their present certificates for good."""
+    with open_client(config) as client:
+        revocation = client.revoke_certificates(host_list)
+    lines = [f"Revoked the certificates of {format_host_list(revocation.names)}."]
+    if names := set(revocation.names).difference(revocation.drained_nodes, revocation.service_hosts):
+        lines.append(
+            f"No connected service host or registered node is named {format_host_list(sorted(names))}."
+        )
+    if revocation.service_hosts:
+        lines.append("A service host also has a key of the store, which only `site rotate` revokes.")
+    print_result(revocation, "\n".join(lines))
+
+
+@app.command("revocations")
+def list_revocations(config: ConfigOption = None) -> None:
+    """List the revocations of certificates."""
+    with open_client(config) as client:
+        revocations = client.list_certificate_revocations()
+    rows = ((format_time(each.time), format_host_list(each.names)) for each in revocations)
+    print_result(revocations, lambda: print_table(("ISSUED BEFORE", "NAMES"), rows))
 
 
 @contextlib.contextmanager

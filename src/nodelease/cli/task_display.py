@@ -168,6 +168,8 @@ def print_details(task: TaskDetail) -> None:
             "memory (MB)": task.spec.memory_mb or None,
             "GPUs": task.spec.gpus or None,
             "priority": task.spec.priority or None,
+            "container": task.spec.container,
+            "preempt": "yes" if task.spec.preempt else None,
             "retries": task.spec.retries or None,
             "after": ",".join(map(str, task.spec.after)) or None,
             "estimate": format_duration(task.spec.estimate_s),

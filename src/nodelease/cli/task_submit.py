@@ -10,6 +10,7 @@ import typer
 
 from nodelease.cli.common import ConfigOption, parse_assignments
 from nodelease.cli.connection import (
+    ContainerOption,
     DirectoryOption,
     EnvironmentOption,
     ExportOption,
@@ -56,6 +57,10 @@ def submit_tasks(
     time_limit: Annotated[str | None, create_duration_option("An attempt is killed after this time.")] = None,
     retries: Annotated[int, typer.Option(min=0, metavar="N", help="Further attempts after a failure.")] = 0,
     priority: PriorityOption = 0,
+    container: ContainerOption = None,
+    preempt: Annotated[
+        bool, typer.Option("--preempt", help="Requeue running tasks of a lower --priority for a slot.")
+    ] = False,
     slots: Annotated[int, typer.Option(min=1, metavar="N", help="Slots of one node for each task.")] = 1,
     memory_mb: Annotated[int, typer.Option(min=0, metavar="MB", help="Memory for each task.")] = 0,
     gpus: Annotated[int, typer.Option(min=0, metavar="N", help="GPUs for each task.")] = 0,
@@ -86,6 +91,8 @@ def submit_tasks(
         "name": name,
         "retries": retries,
         "priority": priority,
+        "preempt": preempt,
+        "container": container,
         "slots": slots,
         "memory_mb": memory_mb,
         "gpus": gpus,

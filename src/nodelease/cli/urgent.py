@@ -9,7 +9,6 @@ from nodelease.cli.common import ConfigOption, parse_assignments, print_fields, 
 from nodelease.cli.connection import (
     DirectoryOption,
     EnvironmentOption,
-    ExportOption,
     TimeoutOption,
     create_command_argument,
     create_duration_option,
@@ -27,17 +26,22 @@ from nodelease.cli.display import (
 from nodelease.cli.exec import add_exec_verb
 from nodelease.cli.run_output import OutputReader, RunMonitor, report_interruption
 from nodelease.cli.runs import (
+    BatchScriptOption,
+    GraceOption,
     IdArgument,
     IdOption,
+    IgnoredSbatchOption,
     QuietOption,
+    RunExportOption,
     WalltimeOption,
+    add_list_verb,
     add_logs_verb,
     describe_replay,
     expand_run_options,
     print_run_details,
     print_run_state,
-    print_runs,
     report_ended_run,
+    require_size_options,
 )
 from nodelease.client.client import Client
 from nodelease.client.runs import RunOptions, select_run_id
@@ -50,14 +54,11 @@ app = typer.Typer()
 @app.command("request")
 @expand_run_options
 def request_nodes(
-    nodes: Annotated[int, create_node_count_option("The number of nodes.")],
     deadline: Annotated[str, create_duration_option("The command starts by this time from now, or never.")],
-    walltime: WalltimeOption,
+    nodes: Annotated[int | None, create_node_count_option("The number of nodes.")] = None,
+    walltime: WalltimeOption = None,
     command: Annotated[list[str] | None, create_command_argument("Runs once on each node.")] = None,
-    grace: Annotated[
-        str | None,
-        create_duration_option("The most time that victims get. Default: a quarter of the deadline."),
-    ] = None,
+    grace: GraceOption = None,
     min_nodes: Annotated[int | None, create_node_count_option("Accept this many nodes or more.")] = None,
     request_id: IdOption = None,
     start_after: Annotated[str | None, create_duration_option("Advance notice: start no earlier.")] = None,
@@ -67,11 +68,10 @@ def request_nodes(
     *,
     options: RunOptions,
     environment: EnvironmentOption = None,
-    export: ExportOption = "ALL",
+    export: RunExportOption = None,
     working_directory: DirectoryOption = None,
-    is_batch_script: Annotated[
-        bool, typer.Option("--batch-script", help="COMMAND is a Slurm script, whose job gets the nodes.")
-    ] = False,
+    is_batch_script: BatchScriptOption = False,
+    ignored_sbatch_options: IgnoredSbatchOption = None,
     skips_program_check: Annotated[
         bool, typer.Option("--no-program-check", help="Accept a program that does not exist yet.")
     ] = False,
@@ -81,6 +81,7 @@ def request_nodes(
     config: ConfigOption = None,
 ) -> None:
     """Start a command on N nodes by a deadline. Exit codes: 0 granted, 3 refused, 4 unavailable."""
+    require_size_options(nodes, walltime, is_batch_script=is_batch_script)
     demand: dict[str, Any] = {
         "nodes": nodes,
         "deadline_s": parse_duration_option("--deadline", deadline),
@@ -92,6 +93,7 @@ def request_nodes(
         "environment": parse_assignments("--env", environment),
         "export": export,
         "is_batch_script": is_batch_script,
+        "ignored_sbatch_options": ignored_sbatch_options or (),
         "is_immediate": is_immediate,
         "check_program": not skips_program_check,
         **options,
@@ -113,17 +115,16 @@ def request_nodes(
             request.is_replay = answer.is_replay
             report_ended_run(request, has_printed_output=monitor.has_printed_output)
             return
+    report_answer(answer)
+
+
+def report_answer(answer: UrgentRequest) -> None:
     print_result(answer, lambda: print(_describe_answer(answer)))
     if answer.status != "granted":
         raise typer.Exit(RefusedError.exit_code if answer.status == "refused" else UnavailableError.exit_code)
 
 
-@app.command("list")
-def list_requests(config: ConfigOption = None) -> None:
-    """List the urgent requests."""
-    with open_client(config) as client:
-        requests = client.list_urgent()
-    print_result(requests, lambda: print_runs(requests))
+add_list_verb(app, Client.list_urgent, "List the urgent requests.")
 
 
 @app.command("show")
@@ -133,12 +134,14 @@ def show_request(request_id: IdArgument, config: ConfigOption = None) -> None:
         request = client.get_urgent(request_id)
     fields: dict[str, object] = {
         "status": request.status,
+        "pilot": request.pilot,
         "batch job": request.batch_job_id,
         "secured nodes": request.secured_node_count,
         "labels": format_assignments(request.labels),
         "earliest start": format_time(request.submit_time + request.start_after_s),
         "deadline": format_time(request.deadline_time),
         "reclaimed nodes": format_assignments(request.reclaimed_node_counts),
+        "preempted jobs": ", ".join(request.preempted_jobs) or None,
         "work lost": format_loss(request),
         "estimated waste": f"{request.estimated_waste_slot_s:.1f} slot-seconds",
         "timeline": format_assignments(
@@ -160,10 +163,24 @@ def wait_for_request(
 
 
 @app.command("release")
-def release_request(request_id: IdArgument, config: ConfigOption = None) -> None:
+def release_request(
+    request_id: IdArgument,
+    host_lists: Annotated[
+        list[str] | None,
+        typer.Option("--node", metavar="NAME", help="Only this node or host list. Repeatable."),
+    ] = None,
+    config: ConfigOption = None,
+) -> None:
     """Kill the command, and give the nodes back."""
+    from nodelease.protocol.host_lists import expand_host_list  # Imports ClusterShell, which costs 30 ms.
+
+    names = [name for text in host_lists for name in expand_host_list("--node", text)] if host_lists else None
     with open_client(config) as client:
-        print_run_state(client.release_urgent(request_id))
+        request = client.release_urgent(request_id, names)
+    if names and request.state == "running":
+        print_result(request, f"{request.id}: released {format_nodes(names)}; it goes on on its other nodes")
+    else:
+        print_run_state(request)
 
 
 @app.command("extend")
@@ -192,6 +209,7 @@ def _describe_answer(answer: UrgentRequest) -> str:
 def _describe_status(answer: UrgentRequest) -> str:
     if answer.status == "granted":
         recipient = f" to batch job {answer.batch_job_id}" if answer.batch_job_id else ""
+        recipient = f" to pilot {answer.pilot}" if answer.pilot else recipient
         text = f"{answer.id}: granted {len(answer.nodes)} nodes{recipient}: {format_nodes(answer.nodes)}"
         names = [rank.node for rank in answer.ranks if rank.state in ("starting", "not_started")]
         return text + (f"; no start is confirmed on {format_nodes(names)}" if names else "")
@@ -210,6 +228,7 @@ def _report_estimate(estimate: UrgentEstimate) -> None:
         "secured nodes": estimate.secured_node_count,
         "start delay": format_duration(estimate.start_delay_s),
         "reclaimed nodes": format_assignments(estimate.reclaimed_node_counts),
+        "preempted jobs": ", ".join(estimate.preempted_jobs) or None,
         "estimated waste": f"{estimate.estimated_waste_slot_s:.1f} slot-seconds",
     }
     print_result(estimate, lambda: print_fields(fields))

@@ -24,6 +24,7 @@ from nodelease.client.transport import (
     create_headers,
     create_tls_context,
     get_timeout,
+    is_send_blocked,
     reload_authorities,
     set_path_timeouts,
 )
@@ -47,20 +48,33 @@ class _Connector(aiohttp.TCPConnector):
 
     async def connect(self, *arguments: Any, **options: Any) -> aiohttp.connector.Connection:
         connection = await super().connect(*arguments, **options)
-        if connection.transport and (tcp_socket := connection.transport.get_extra_info("socket")):
-            set_path_timeouts(tcp_socket, _PATH_TIMEOUTS.get())
+        if (transport := connection.transport) and (tcp_socket := transport.get_extra_info("socket")):
+            set_path_timeouts(tcp_socket, timeouts := _PATH_TIMEOUTS.get())
             connection.add_callback(lambda: set_path_timeouts(tcp_socket, None))
+            if timeouts is not None and (protocol := connection.protocol) is not None:
+
+                def end_blocked_exchange() -> None:
+                    if is_send_blocked(tcp_socket):
+                        protocol.set_exception(TimeoutError("this machine does not send the request"))
+
+                timer = asyncio.get_running_loop().call_later(timeouts.ack_timeout_s, end_blocked_exchange)
+                connection.add_callback(timer.cancel)
         return connection
 
 
 async def _send_request(
-    pool: aiohttp.ClientSession, address: str, method: str, target: str, body: bytes | None
+    pool: aiohttp.ClientSession,
+    headers: dict[str, str],
+    address: str,
+    method: str,
+    target: str,
+    body: bytes | None,
 ) -> aiohttp.ClientResponse:
     if pool.closed:  # By `close`, while the request waited for its batch.
         raise ConnectionAbortedError("the client has closed its connections")
     timeout = aiohttp.ClientTimeout(sock_connect=MAX_HANDSHAKE_TIMEOUT_S)
     url = f"https://{address}{target}"
-    return await pool.request(method, url, data=body, allow_redirects=False, timeout=timeout)
+    return await pool.request(method, url, data=body, headers=headers, allow_redirects=False, timeout=timeout)
 
 
 @dataclass
@@ -82,7 +96,7 @@ class AsyncTransport:
     def __init__(self, config: ClientConfig) -> None:
         self._config = config
         self._context = create_tls_context(config)
-        self._headers = create_headers(config)
+        self.headers = create_headers(config)
         self._states: dict[asyncio.AbstractEventLoop, _LoopState] = defaultdict(_LoopState)
 
     async def send_request(
@@ -98,10 +112,10 @@ class AsyncTransport:
         if (pool := state.pool) is None:
             # With a limit on connections, an urgent request could wait behind long polls.
             connector = _Connector(ssl=self._context, limit=0, socket_factory=_create_socket)
-            pool = state.pool = aiohttp.ClientSession(connector=connector, headers=self._headers)
+            pool = state.pool = aiohttp.ClientSession(connector=connector)
             await self._discard_closed_loops()
         _PATH_TIMEOUTS.set(path_timeouts)
-        send = functools.partial(_send_request, pool, address, method)
+        send = functools.partial(_send_request, pool, self.headers, address, method)
         try:
             async with asyncio.timeout(get_timeout(deadline_s)):
                 if body and (answer := await state.batches.send_request(address, target, body, send)):
@@ -131,7 +145,9 @@ class AsyncTransport:
         await asyncio.sleep(duration_s)
 
     def start_task(self, coroutine: Coroutine[None, None, ResultT]) -> Task[ResultT]:
-        return asyncio.create_task(coroutine)
+        task = asyncio.create_task(coroutine)
+        task.add_done_callback(lambda _: task.cancelled() or task.exception())  # Its caller may have left.
+        return task
 
     def get_scope(self) -> asyncio.AbstractEventLoop:
         return asyncio.get_running_loop()

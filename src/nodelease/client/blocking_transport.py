@@ -2,7 +2,9 @@
 
 import contextlib
 import http.client
+import math
 import os
+import select
 import socket
 import ssl
 import time
@@ -22,6 +24,7 @@ from nodelease.client.transport import (
     create_headers,
     create_tls_context,
     get_timeout,
+    is_send_blocked,
     reload_authorities,
     set_path_timeouts,
 )
@@ -33,7 +36,7 @@ class BlockingTransport:
     def __init__(self, config: ClientConfig) -> None:
         self._config = config
         self._context = create_tls_context(config)
-        self._headers = create_headers(config)
+        self.headers = create_headers(config)
         self._resolver = Resolver()
         # Keyed by pid too, because a forked child must not write to its parent's TLS sessions.
         self._idle: defaultdict[tuple[int, str], deque[http.client.HTTPSConnection]] = defaultdict(deque)
@@ -53,6 +56,7 @@ class BlockingTransport:
                 connection, is_reused = idle.pop(), True
             except IndexError:
                 connection, is_reused = http.client.HTTPSConnection(address, context=self._context), False
+            failure_time_s = read_clock_s() + (path_timeouts.ack_timeout_s if path_timeouts else math.inf)
             try:
                 response = self._exchange(connection, method, target, body, deadline_s, path_timeouts)
             except BaseException as error:
@@ -61,7 +65,8 @@ class BlockingTransport:
                     # The server has closed it, or its path has failed, which `ssl` can report as an end of
                     # file. Each other connection would then wait for `ack_timeout_s` too.
                     _close_connections(idle)
-                    continue
+                    if read_clock_s() < failure_time_s:
+                        continue
                 reload_authorities(self._context, self._config, error)
                 raise
             idle.append(connection)
@@ -125,7 +130,12 @@ class BlockingTransport:
         tls_socket = connection.sock
         set_path_timeouts(tls_socket, path_timeouts)
         tls_socket.settimeout(get_timeout(deadline_s))
-        connection.request(method, target, body, self._headers)
+        connection.request(method, target, body, self.headers)
+        if path_timeouts is not None:
+            (poller := select.poll()).register(tls_socket, select.POLLIN)
+            timeout_ms = 1000 * min(path_timeouts.ack_timeout_s, get_timeout(deadline_s))
+            if not poller.poll(timeout_ms) and is_send_blocked(tls_socket):
+                raise TimeoutError("this machine does not send the request")
         tls_socket.settimeout(get_timeout(deadline_s))
         # Otherwise its finalizer calls `close`, and silently discards a KeyboardInterrupt raised there.
         with connection.getresponse() as response:

@@ -10,9 +10,11 @@ from nodelease.protocol.history import NodeHistory, UsageReport
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.pool import PoolReport, PoolState
 from nodelease.protocol.resources import Event, Loan, Node, NodeSelection, Overview, Role, Status
+from nodelease.protocol.revocations import CertificateRevocation, MachineSelection
 from nodelease.protocol.tokens import Token, TokenSpec, hash_token
 
 CHANGE_TIMEOUT_PER_NODE_S = 200e-6  # The leader commits a large drain in parts.
+REVOCATION_TIMEOUT_S = 5.0  # The leader answers after the next whole second.
 REPLAY_TIMEOUT_S = 10.0  # The leader replays the event log in the gaps between its other work.
 
 
@@ -42,27 +44,26 @@ class ClusterMethods:
         self, nodes: str | Iterable[str], *, grace_s: DurationLike | None = None, reason: str = ""
     ) -> list[Node]:
         """Take nodes out of service. `nodes` is a host list or names."""
-        selection = create_spec(NodeSelection, nodes=_list_node_names(nodes), grace_s=grace_s, reason=reason)
+        selection = create_spec(NodeSelection, nodes=list_node_names(nodes), grace_s=grace_s, reason=reason)
         return await self._change_nodes("drain", selection)
 
     async def resume_nodes(self, nodes: str | Iterable[str]) -> list[Node]:
-        selection = create_spec(NodeSelection, nodes=_list_node_names(nodes))
+        selection = create_spec(NodeSelection, nodes=list_node_names(nodes))
         return await self._change_nodes("resume", selection)
 
     async def _change_nodes(self, action: str, selection: NodeSelection) -> list[Node]:
-        timeout_s = RESPONSE_TIMEOUT_S + CHANGE_TIMEOUT_PER_NODE_S * len(selection.nodes)
         return await self._session.request(
             "POST",
             f"/v1/nodes/{action}",
             list[Node],
             selection,
-            response_timeout_s=timeout_s,
+            response_timeout_s=compute_change_timeout_s(selection.nodes),
             is_ordered=True,
         )
 
     async def remove_nodes(self, nodes: str | Iterable[str]) -> list[str]:
         """Forget nodes that have no agent and no owner. Return those of them that were in the cluster."""
-        selection = create_spec(NodeSelection, nodes=_list_node_names(nodes))
+        selection = create_spec(NodeSelection, nodes=list_node_names(nodes))
         return await self._session.request("POST", "/v1/nodes/remove", list[str], selection, is_ordered=True)
 
     async def sync_pool(self, report: PoolReport, *, wait_s: float = 0.0) -> PoolState:
@@ -78,13 +79,16 @@ class ClusterMethods:
         after: int | None = None,
         limit: int | None = None,
         node: str | None = None,
+        actor: str | None = None,
         wait_s: float = 0.0,
     ) -> list[Event]:
         """Return the events that follow sequence number `after`, waiting up to `wait_s` for the first.
 
-        Without `after`, return the newest events.
+        Without `after`, return the newest events. `actor` selects those that a user's calls have caused.
         """
         query = {"after": after, "limit": limit, "node": node}
+        if actor is not None:
+            query["actor"] = validate_name("actor", actor)
         return await self._session.request("GET", "/v1/events", list[Event], query=query, wait_s=wait_s)
 
     async def get_node_history(self, node: str, *, at: TimeLike | None = None) -> NodeHistory:
@@ -131,8 +135,26 @@ class ClusterMethods:
     async def revoke_token(self, id: str) -> Token:
         return await self._session.request("POST", f"/v1/tokens/{validate_name('id', id)}/revoke", Token)
 
+    async def revoke_certificates(self, names: str | Iterable[str]) -> CertificateRevocation:
+        """Disconnect these nodes or service hosts, and refuse the certificates that they have by now."""
+        spec = create_spec(MachineSelection, names=list_node_names(names))
+        return await self._session.request(
+            "POST",
+            "/v1/certificates/revoke",
+            CertificateRevocation,
+            spec,
+            response_timeout_s=REVOCATION_TIMEOUT_S,
+        )
 
-def _list_node_names(nodes: str | Iterable[str]) -> list[str]:
+    async def list_certificate_revocations(self) -> list[CertificateRevocation]:
+        return await self._session.request("GET", "/v1/certificates/revocations", list[CertificateRevocation])
+
+
+def compute_change_timeout_s(names: list[str]) -> float:
+    return RESPONSE_TIMEOUT_S + CHANGE_TIMEOUT_PER_NODE_S * len(names)
+
+
+def list_node_names(nodes: str | Iterable[str]) -> list[str]:
     if not isinstance(nodes, str):
         return list(nodes)
     from nodelease.protocol.host_lists import expand_host_list  # Imports ClusterShell, which costs 30 ms.

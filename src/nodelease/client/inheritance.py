@@ -1,4 +1,4 @@
-"""Captures this process's umask and environment for the commands that it submits."""
+"""Captures this process's umask, soft limits and environment for the commands that it submits."""
 
 import functools
 import os
@@ -7,7 +7,13 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from nodelease.protocol.errors import InvalidInputError
-from nodelease.protocol.inheritance import RUN_NAMES_VARIABLE, Inheritance, pack_variables
+from nodelease.protocol.inheritance import (
+    LIMITS_VARIABLE,
+    RUN_NAMES_VARIABLE,
+    Inheritance,
+    format_soft_limits,
+    pack_variables,
+)
 
 # "ALL", "NONE", names as a list or separated by commas, or an earlier result of `capture_inheritance`.
 Export = str | Sequence[str] | Inheritance
@@ -15,7 +21,7 @@ Export = str | Sequence[str] | Inheritance
 # They describe the submitter's machine, session or run, so "ALL" omits them.
 _LOCAL_VARIABLE_PATTERN = re.compile(
     rb"""
-    NODELEASE_(?!CONFIG$|MPI$).* | SLURMD?_(?!CONF).* | (PMI|OMPI_COMM_WORLD)_.*
+    NODELEASE_(?!CONFIG$|EXPECT_RESTARTS$|MPI$).* | SLURMD?_(?!CONF).* | (PMI|OMPI_COMM_WORLD)_.*
     | PBS_((O_|JOB|NODE|ARRAY|NUM_).*|ENVIRONMENT|QUEUE|MOMPORT|TASKNUM|VNODENUM|NP|GPUFILE|MICFILE|WALLTIME)
     | LSB_((JOB|DJOB_|SUB_|EXEC_|BIND_|BATCH_).*|.*HOSTS|.*FILE|.*FILENAME|QUEUE|MAX_NUM_PROCESSORS)
     | FLUX_((JOB_|TASK_|PMI_).*|URI|KVS_NAMESPACE|ENCLOSING_ID|PROXY_REMOTE|TERMINUS_SESSION)
@@ -37,7 +43,8 @@ def capture_inheritance(export: Export) -> Inheritance:
         return export
     # os.umask would change the value for a moment, in every thread.
     umask = Path("/proc/thread-self/status").read_bytes().partition(b"\nUmask:")[2].split()[0]
-    return Inheritance(int(umask, 8), _pack_selection(tuple(os.environb.items()), _parse_export(export)))
+    variables = _pack_selection(tuple(os.environb.items()), _parse_export(export), format_soft_limits())
+    return Inheritance(int(umask, 8), variables)
 
 
 def _parse_export(export: Export) -> tuple[str, ...]:
@@ -59,7 +66,9 @@ def _parse_export(export: Export) -> tuple[str, ...]:
 
 
 @functools.lru_cache(maxsize=1)
-def _pack_selection(variables: tuple[tuple[bytes, bytes], ...], names: tuple[str, ...]) -> bytes:
+def _pack_selection(
+    variables: tuple[tuple[bytes, bytes], ...], names: tuple[str, ...], limits: bytes
+) -> bytes:
     run_names = dict(variables).get(RUN_NAMES_VARIABLE.encode(), b"").split(b",")
     return pack_variables(
         {
@@ -73,4 +82,5 @@ def _pack_selection(variables: tuple[tuple[bytes, bytes], ...], names: tuple[str
                 and not _LOCAL_VARIABLE_PATTERN.fullmatch(name)
             )
         }
+        | {LIMITS_VARIABLE.encode(): limits}
     )

@@ -12,7 +12,7 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from nodelease.client.transport import PathTimeouts, Response, Task, Transport
+from nodelease.client.transport import PathTimeouts, Response, Task, Transport, get_timeout
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.resources import LeaderAddress
 
@@ -22,6 +22,10 @@ WATCH_DELAYS_S = (0.1, 0.3)
 RETRY_DELAY_S = 0.1
 LONG_POLL_S = 1.0
 RESPONSE_TIMEOUT_S = 0.5  # Beyond the long poll.
+# An exchange outlasts its caller's deadline by this long. Closing its connection wakes the server, and on a
+# busy host the caller would then wait for a processor again before it could answer.
+CLOSE_DELAY_S = 0.1
+MIN_REMAINING_S = 0.25  # For a new poll, whose TLS handshake would occupy an event loop at the deadline.
 
 Poll = Task[str | None]  # Its result is the address of the new leader.
 
@@ -47,7 +51,10 @@ class LeaderWatch:
         it raises `TimeoutError`.
         """
         transport = self._transport
-        request = transport.send_request(address, method, target, body, deadline_s, path_timeouts)
+        get_timeout(deadline_s)  # Nothing is sent after the deadline.
+        request = transport.send_request(
+            address, method, target, body, deadline_s + CLOSE_DELAY_S, path_timeouts
+        )
         index = self._replicas.index(address) if address in self._replicas else -1
         if not (others := [*self._replicas[index + 1 :], *self._replicas[: max(index, 0)]]):
             # A load balancer hides which replica has the call, so any other name of the leader ends it.
@@ -56,7 +63,7 @@ class LeaderWatch:
         start_s, delays_s = read_clock_s() + watch_delay_s, dict(zip(others, WATCH_DELAYS_S, strict=False))
         try:
             while not exchange.done():
-                elapsed_s = read_clock_s() - start_s
+                elapsed_s, timeout_s = read_clock_s() - start_s, get_timeout(deadline_s)
                 for replica in (replica for replica, delay_s in delays_s.items() if delay_s <= elapsed_s):
                     poll = polls.get(replica)
                     if poll and not poll.done():
@@ -66,12 +73,15 @@ class LeaderWatch:
                             raise TimeoutError(f"{successor} has replaced {address}")
                         location = f"https://{successor}{target}"
                         return Response(http.HTTPStatus.TEMPORARY_REDIRECT, location, b"")
-                    polls[replica] = self._join_poll(address, replica)
+                    polls.pop(replica, None)
+                    if timeout_s > MIN_REMAINING_S:
+                        polls[replica] = self._join_poll(address, replica)
                 waits_s = (delay_s - elapsed_s for delay_s in delays_s.values() if delay_s > elapsed_s)
-                await transport.wait_for_first([exchange, *polls.values()], min(waits_s, default=None))
+                await transport.wait_for_first([exchange, *polls.values()], min([timeout_s, *waits_s]))
             return exchange.result()
         finally:
-            exchange.cancel()
+            if exchange.done() or read_clock_s() < deadline_s:
+                exchange.cancel()
 
     def close(self) -> None:
         for (scope, _, _), poll in self._polls.items():

@@ -28,6 +28,7 @@ class PilotMethods:
         signal_number: int | None = None,
         notice_s: DurationLike | None = None,
         signal_target: SignalTarget | None = None,
+        account: str | None = None,
     ) -> Pilot:
         """Queue a pilot. If an ended pilot had this name, its unfinished tasks resume."""
         spec = create_spec(
@@ -42,6 +43,7 @@ class PilotMethods:
             signal_number=signal_number,
             notice_s=notice_s,
             signal_target=signal_target,
+            account=account,
         )
         return await self._session.request("POST", "/v1/pilots", Pilot, spec, is_ordered=True)
 

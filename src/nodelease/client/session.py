@@ -12,6 +12,8 @@ import math
 import os
 import random
 import ssl
+import threading
+import time
 from collections.abc import Awaitable, Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import TypeVar, cast
@@ -19,15 +21,16 @@ from urllib.parse import urlencode, urlsplit
 
 import msgspec
 
-from nodelease.client.config import ClientConfig
+from nodelease.client.config import RESTARTS_VARIABLE, ClientConfig, LoginConfig
 from nodelease.client.leader_watch import LeaderWatch
 from nodelease.client.specs import DurationLike, encode_json
-from nodelease.client.transport import PathTimeouts, Response, Transport, get_address
+from nodelease.client.transport import PathTimeouts, Response, Transport, create_headers, get_address
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import ERROR_TYPES, InvalidInputError, NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.resources import ErrorBody, Pilot
+from nodelease.protocol.tokens import LOGIN_PATH
 
 RESPONSE_TIMEOUT_S = 0.75  # Beyond the long poll. It doubles for a server each time that it expires.
 TIMEOUT_PER_BYTE_S = 1e-6  # The allowance for sending and committing a large submission.
@@ -41,6 +44,8 @@ MIN_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 0.2
 MAX_REDIRECT_COUNT = 4
 MAX_WAIT_S = 3600.0  # A server ends a longer long poll.
+MIN_RENEWAL_INTERVAL_S = 30.0  # Of a login's token.
+RENEWAL_TIMEOUT_S = 0.5  # The call that renews it may be an urgent request.
 RELAY_DURATION_S = 10.0  # For this long, followers relay the calls to a leader whose path has failed.
 
 ResultT = TypeVar("ResultT")
@@ -54,6 +59,7 @@ class _Call:
     wait_s: float
     wait_end_s: float  # A repeated long poll ends by this time, so that its answer precedes the deadline.
     response_timeout_s: float
+    server_delay_s: float
     deadline_s: float
     copy_numbers: Iterator[int] | None  # Of an ordered call.
     is_for_pilot: bool
@@ -73,8 +79,36 @@ class Session:
         self._leader_watch = LeaderWatch(transport, self._replicas)
         self._relayed_leader, self._relay_end_s = "", -math.inf
         self._pilot_addresses: dict[str, str] = {}
-        self._has_reached_server = False
+        self._is_server_expected = os.environ.get(RESTARTS_VARIABLE) == "1"
         self._refused_since_s = math.inf  # Since then, no address has answered or timed out.
+        self._config, self._renewal_lock = config, threading.Lock()
+        self._renewal_time = self._expiry_time = math.inf
+        if isinstance(config, LoginConfig):
+            self._schedule_renewal(config.expiry_time)
+
+    def _schedule_renewal(self, expiry_time: float) -> None:
+        """A program that outlasts half of its login's remaining time logs in again, and saves nothing."""
+        self._expiry_time = expiry_time
+        self._renewal_time = time.time() + max((expiry_time - time.time()) / 2, MIN_RENEWAL_INTERVAL_S)
+
+    async def _renew_login(self) -> None:
+        """One caller renews. The others wait for it only if the token has expired."""
+        from nodelease.client.login import request_token
+
+        is_expired = time.time() >= self._expiry_time
+        if not self._renewal_lock.acquire(blocking=False):
+            while is_expired and self._renewal_lock.locked():
+                await self.transport.sleep(MIN_BACKOFF_S)
+            return
+        try:
+            deadline_s = read_clock_s() + (self.timeout_s if is_expired else RENEWAL_TIMEOUT_S)
+            secret, token = await request_token(self, self._config, deadline_s=deadline_s)
+            self.transport.headers = create_headers(msgspec.structs.replace(self._config, token=secret))
+            self._schedule_renewal(token.expiry_time or 0.0)
+        except NodeleaseError:  # The call has the present token, and fails if that has expired.
+            self._schedule_renewal(self._expiry_time)
+        finally:
+            self._renewal_lock.release()
 
     async def request(
         self,
@@ -88,16 +122,20 @@ class Session:
         wait_s: float = 0.0,
         deadline_s: float | None = None,
         response_timeout_s: float = RESPONSE_TIMEOUT_S,
+        server_delay_s: float = 0.0,
         is_ordered: bool = False,
         watches_leader: bool = False,
         queue_ids: dict[str, str] | None = None,
     ) -> ResultT:
         """Call the leader, or the task API of `pilot`. `deadline_s` is on the clock of `read_clock_s`.
 
+        A response may take `server_delay_s` if that is longer than its timeout. An acknowledgement may not.
         With `watches_leader`, another replica is asked before the response is late; see leader_watch.py.
         `queue_ids` keeps each pilot's queue id from its first answer. A later call then raises
         `NotFoundError` if another pilot has taken the name, and so repeats the task ids.
         """
+        if time.time() >= self._renewal_time and path != LOGIN_PATH:
+            await self._renew_login()
         if pilot is not None:
             path = f"/v1/pilots/{validate_name('pilot', pilot)}/tasks{path}"
         parameters = {name: value for name, value in query.items() if value is not None}
@@ -120,6 +158,7 @@ class Session:
                 wait_s,
                 wait_end_s + self.timeout_s / 2 if deadline_s is None else math.inf,
                 response_timeout_s + transfer_s,
+                server_delay_s,
                 wait_end_s + self.timeout_s + transfer_s if deadline_s is None else deadline_s,
                 itertools.count() if is_ordered else None,
                 pilot is not None,
@@ -135,7 +174,7 @@ class Session:
     ) -> Response:
         def is_server_absent(time_s: float) -> bool:
             has_timed_out = deadline_s is None and time_s >= started_at_s + NO_SERVER_TIMEOUT_S
-            return has_timed_out and not self._has_reached_server
+            return has_timed_out and not self._is_server_expected
 
         def is_cluster_stopped(time_s: float) -> bool:
             """In a failover, the pilot or a replica accepts connections."""
@@ -254,13 +293,13 @@ class Session:
                 is_only_replica = self._replicas == [address]  # No other replica can be asked meanwhile.
                 call.timeouts[address] = (timeout_count + 1, now_s if is_only_replica else retry_at_s)
                 call.failures.setdefault(address, "timed out")
-                self._has_reached_server = True  # A server that times out may be busy, not absent.
+                self._is_server_expected = True  # A server that times out may be busy, not absent.
             elif isinstance(error, ssl.SSLCertVerificationError):
                 call.failures[address] = f"its certificate is rejected, check ca_file: {error.verify_message}"
             else:
                 call.failures[address] = _describe_failure(error)
             return None
-        self._has_reached_server, self._refused_since_s = True, math.inf
+        self._is_server_expected, self._refused_since_s = True, math.inf
         call.unreachable_addresses.discard(address)
         if address == self._relayed_leader and response.status != http.HTTPStatus.TEMPORARY_REDIRECT:
             self._relay_end_s = -math.inf
@@ -268,7 +307,7 @@ class Session:
 
     async def _exchange(self, call: _Call, address: str, target: str, timeout_s: float) -> Response:
         """Only a pilot or a relay is left after `timeout_s`, because no replica reports its replacement."""
-        now_s, due_s = read_clock_s(), call.wait_s + timeout_s
+        now_s, due_s = read_clock_s(), call.wait_s + max(timeout_s, call.server_delay_s)
         is_relay = now_s < self._relay_end_s and address != self._relayed_leader and address in self._replicas
         if is_relay:
             target += f"{'&' if '?' in target else '?'}{urlencode({'relay_to': self._relayed_leader})}"

@@ -17,7 +17,11 @@ class ThreadTask(Generic[ResultT]):
         self.waiters: set[threading.Event] = set()
         self._error: BaseException | None = None
         self._is_done = False
-        threading.Thread(target=self._run_coroutine, args=(coroutine,), daemon=True).start()
+        try:
+            threading.Thread(target=self._run_coroutine, args=(coroutine,), daemon=True).start()
+        except RuntimeError:
+            coroutine.close()  # Otherwise Python warns that it was never awaited.
+            raise
 
     def done(self) -> bool:
         return self._is_done

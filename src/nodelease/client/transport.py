@@ -2,6 +2,7 @@
 
 import socket
 import ssl
+import struct
 from collections.abc import Coroutine, Hashable, Sequence
 from contextlib import AbstractAsyncContextManager, suppress
 from typing import Any, NamedTuple, Protocol, TypeVar
@@ -12,6 +13,8 @@ from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import InvalidInputError
 
 MAX_HANDSHAKE_TIMEOUT_S = 2.0  # Detects a frozen server even after the response timeout has grown.
+# `tcpi_unacked`, `tcpi_notsent_bytes` and, from Linux 5.4 on, `tcpi_snd_wnd` of `struct tcp_info`.
+_TCP_SEND_STATE = struct.Struct("=24xI116xI80xI")
 
 ResultT = TypeVar("ResultT")
 ResultT_co = TypeVar("ResultT_co", covariant=True)
@@ -44,6 +47,8 @@ class Task(Protocol[ResultT_co]):
 
 
 class Transport(Protocol):
+    headers: dict[str, str]  # Of each later request.
+
     async def send_request(
         self,
         address: str,
@@ -108,6 +113,18 @@ def set_path_timeouts(tcp_socket: socket.socket, timeouts: PathTimeouts | None) 
         if timeouts is not None:
             tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPIDLE, max(1, int(timeouts.keepalive_idle_s)))
             tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPINTVL, 1)
+
+
+def is_send_blocked(tcp_socket: socket.socket) -> bool:
+    """Return whether this machine sends nothing although it could, as when its firewall drops the packets.
+
+    The kernel's timeout then starts again at each segment that the server retransmits.
+    """
+    with suppress(OSError, struct.error):
+        tcp_info = tcp_socket.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _TCP_SEND_STATE.size)
+        unacknowledged_count, unsent_bytes, window_bytes = _TCP_SEND_STATE.unpack(tcp_info)
+        return bool(unacknowledged_count == 0 and 0 < unsent_bytes <= window_bytes)
+    return False
 
 
 def get_timeout(deadline_s: float) -> float:

@@ -27,23 +27,41 @@ from nodelease.client.inheritance import Export, capture_inheritance
 from nodelease.client.specs import PathLike, create_spec, encode_json, resolve_directory
 from nodelease.client.tasks import OutputStream, count_unfinished_tasks
 from nodelease.functions import payloads
-from nodelease.functions.caller_state import ARGUMENTS_VARIABLE, DIRECTORY_VARIABLE, encode_arguments
-from nodelease.functions.dask_guards import get_hash_seed, select_task_shuffle
+from nodelease.functions.caller_state import (
+    ARGUMENTS_VARIABLE,
+    DIRECTORY_VARIABLE,
+    encode_arguments,
+    encode_variable,
+)
+from nodelease.functions.dask_guards import get_hash_seed, pickle_call, select_task_shuffle
+from nodelease.functions.initializer import INITIALIZER_VARIABLE
 from nodelease.functions.module_path import add_module_path
 from nodelease.functions.open_files import PATTERNS_VARIABLE, encode_patterns
 from nodelease.functions.payload_files import PayloadFiles
 from nodelease.protocol.commands import PAYLOAD_VARIABLE
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, NotFoundError, UnavailableError
 from nodelease.protocol.inheritance import Inheritance
+from nodelease.protocol.message import KEEP_WARM_VARIABLE
 from nodelease.protocol.tasks import MAX_NAME_LENGTH, TaskResult, TaskSpec
 
-TASK_OPTIONS = ("slots", "memory_mb", "gpus", "priority", "retries", "estimate_s", "time_limit_s", "name")
+TASK_OPTIONS = (
+    "slots",
+    "memory_mb",
+    "gpus",
+    "priority",
+    "retries",
+    "estimate_s",
+    "time_limit_s",
+    "name",
+    "preempt",
+)
 MAX_BATCH_CALLS = 500  # For one submission.
 RESULT_WAIT_S = 1.0  # A paused pilot process is noticed only after this long poll.
 # Between two reads of results while a backlog keeps the slots busy. Each read costs the pilot a commit.
 BACKLOG_READ_INTERVAL_S = 0.05
 RETRY_INTERVAL_S = 0.5
 READER_THREAD_COUNT = 16  # For results that are files.
+MAX_INLINE_INITIALIZER_BYTES = 2**13  # Each launch of a call carries it.
 MAX_LOG_EXCERPT_BYTES = 2000
 EXIT_TIMEOUT_S = 30.0  # For each batch that is unsent at the program's exit.
 
@@ -81,6 +99,8 @@ class Executor(concurrent.futures.Executor):
     `payload_directory` (default: `working_directory`), which the nodes must share with this process.
     A call fails if it returns with a file open for writing, unless the path matches one of the glob patterns
     `allowed_open_files`, as by `PurePath.match`. Nothing flushes or closes such a file.
+    Each worker calls `initializer(*initargs)` before its first call. If that raises, so does the call, and
+    the next call starts a new worker. With an initializer or `preempt`, idle workers stay beside other tasks.
     """
 
     def __init__(
@@ -93,8 +113,16 @@ class Executor(concurrent.futures.Executor):
         environment: Mapping[str, str] | None = None,
         export: Export = "ALL",
         allowed_open_files: Iterable[PathLike] = (),
+        initializer: Callable[..., object] | None = None,
+        initargs: Iterable[Any] = (),
         **task_options: Any,
     ) -> None:
+        if initializer is not None and not callable(initializer):
+            raise TypeError(f"{initializer=} is not callable")
+        if (initargs := tuple(initargs)) and initializer is None:
+            raise InvalidInputError(
+                "initargs has values, but initializer=None; name the function that takes them"
+            )
         self.pilot = pilot
         self._task_options = task_options
         # The random argument keeps workers with modules of an earlier run from serving this executor.
@@ -119,6 +147,14 @@ class Executor(concurrent.futures.Executor):
         # Dask reads this attribute as its limit of calls in flight. Twice the slots keeps the queue filled.
         slots = max((node.slots for node in self._client.list_nodes()), default=1)
         self._max_workers = 2 * max(slots, 1) * self._client.get_pilot(pilot).spec.node_limit
+        self._initializer_path = None
+        if initializer is not None:
+            data, write_file = pickle_call((initializer, initargs, {})), self._payload_files.write_file
+            self._environment[INITIALIZER_VARIABLE], self._initializer_path = encode_variable(
+                data, write_file, MAX_INLINE_INITIALIZER_BYTES, level=0
+            )
+        if initializer is not None or self._default_spec.preempt:
+            self._environment[KEEP_WARM_VARIABLE] = "1"
         arguments, self._arguments_path = encode_arguments(self._payload_files.write_file)
         self._environment[ARGUMENTS_VARIABLE] = arguments
         self._dask_settings = select_task_shuffle()
@@ -311,6 +347,7 @@ class Executor(concurrent.futures.Executor):
                 self._condition.wait_for(lambda: self._sent_calls or self._is_sender_finished)
                 if not self._sent_calls:
                     self._payload_files.delete_file(self._arguments_path)
+                    self._payload_files.delete_file(self._initializer_path)
                     self._client.close()
                     return
             page = retry_while_unavailable(

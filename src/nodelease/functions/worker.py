@@ -9,12 +9,12 @@ directory, environment and GPUs. The worker's standard input is a `SOCK_SEQPACKE
    attempt running. It may instead exit with that code, and the node then kills those processes.
 
 An idle worker is killed when the node starts another process in its place, or when the pilot loses the node.
+With `NODELEASE_KEEP_WARM` in its environment, only a process that needs its GPUs or its memory replaces it.
 """
 
 import ctypes
 import inspect
 import os
-import pickle
 import posix
 import socket
 import sys
@@ -24,6 +24,7 @@ from functools import partial
 from typing import Any
 
 from nodelease.functions.caller_state import DIRECTORY_VARIABLE, restore_arguments
+from nodelease.functions.initializer import Initializer
 from nodelease.functions.module_path import restore_path_order, restore_python_path
 from nodelease.functions.open_files import OpenFiles
 from nodelease.functions.payloads import encode_exception, run_call
@@ -44,18 +45,30 @@ def serve_requests() -> None:
     restore_arguments()
     working_directory = os.environ.pop(DIRECTORY_VARIABLE, None) or os.getcwd()
     open_files, worker_exit = OpenFiles([connection.fileno(), null_descriptor]), WorkerExit()
+    initializer = Initializer()
     worker_pid, environment = os.getpid(), dict(os.environb)
     umask, is_reusable = os.umask(0o077), True
     _track_import_variables(environment)
 
     def load_call(data: bytes) -> Any:
+        if initializer.is_pending:
+            function, arguments, _ = load_pickle(initializer.read_pickle())
+            former_variables = dict(os.environb)
+            initializer.run_function(function, arguments)
+            environment.update(os.environb.items() - former_variables.items())
+            for name in former_variables.keys() - os.environb.keys():
+                environment.pop(name, None)
+            os.chdir(working_directory)
+        return load_pickle(data)
+
+    def load_pickle(data: bytes) -> Any:
         """The caller has imported the same modules before `submit`, so its state overrides their changes.
 
         A variable keeps the import's value, which may be specific to this process.
         """
         module_count, original_path = len(sys.modules), sys.path[:]
         try:
-            return pickle.loads(data)
+            return initializer.load_pickle(data)
         finally:
             if len(sys.modules) != module_count:
                 restore_path_order(original_path)
@@ -96,10 +109,10 @@ def serve_requests() -> None:
             _redirect_output(null_descriptor)
             os._exit(exit_code)
         stop_progress_monitors()
-        has_leftovers = threading.active_count() > 1 or has_children()
+        has_leftovers = not initializer.threads.issuperset(threading.enumerate()) or has_children()
         if has_leftovers and exit_code == 0:
             worker_exit.exit_normally(partial(report_result, result_descriptor, result, exit_code))
-        is_reusable = not has_leftovers and not _has_closed_stream()
+        is_reusable = not (has_leftovers or initializer.is_pending or _has_closed_stream())
         # The result and the answer follow each other at once, so that they wake the supervisor only once.
         exit_code = report_result(result_descriptor, result, exit_code)
         if not is_reusable:

@@ -1,6 +1,8 @@
 """Ends a worker whose call has left threads or processes, through the interpreter's own exit."""
 
 import atexit
+import ctypes
+import io
 import logging
 import os
 import signal
@@ -61,6 +63,19 @@ class WorkerExit:
         signal.signal(signal.SIGALRM, signal.SIG_DFL)
         if exit_code := self._report_result(None):
             os._exit(exit_code)
+        _replace_standard_streams()
+
+
+def _replace_standard_streams() -> None:
+    """Keep the interpreter's exit from flushing or closing the streams that a daemon thread may write to.
+
+    That thread can be halted while it holds the lock of a buffer, and the interpreter then aborts.
+    """
+    for descriptor, name in enumerate(("stdout", "stderr"), 1):
+        stream = io.TextIOWrapper(io.FileIO(descriptor, "w", closefd=False), errors="backslashreplace")
+        for attribute in (name, f"__{name}__"):
+            ctypes.pythonapi.Py_IncRef(ctypes.py_object(getattr(sys, attribute, None)))  # It is never freed.
+            setattr(sys, attribute, stream)
 
 
 def _list_threads() -> list[threading.Thread]:

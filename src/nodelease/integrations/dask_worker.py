@@ -98,6 +98,7 @@ async def serve_until_signal(address: str, signal_number: int, sentinel: Sentine
         sentinel=sentinel,
         security=security,
         nthreads=int(os.environ["NODELEASE_SLOTS"]),
+        memory_limit=int(os.environ.get("NODELEASE_MEMORY_MB", 0)) * 2**20 or "auto",
         name=format_worker_name(os.environ["NODELEASE_NODE"], int(os.environ["NODELEASE_TASK_ID"])),
         death_timeout=CONNECT_TIMEOUT_S,
     ) as worker:

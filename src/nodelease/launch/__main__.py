@@ -2,7 +2,13 @@
 
 import gc
 import signal
-import sys
+
+from nodelease.deferred_imports import block_import, defer_imports
+
+_DEFERRED_MODULE_NAMES = (
+    *("inspect", "ipaddress", "linecache", "locale", "ntpath"),
+    *("shutil", "tempfile", "textwrap"),
+)
 
 if __name__ == "__main__":
     # A notice goes to every process of the run. Unlike SIG_IGN, a handler is not inherited by the steps.
@@ -11,9 +17,9 @@ if __name__ == "__main__":
             signal.signal(signal_number, lambda *_: None)
 
     # Ranks wait in MPI_Init for these imports; see journal/worlds-and-steps.md. asyncio works without ssl.
-    sys.modules["ssl"] = None  # type: ignore[assignment]
     gc.disable()
-    from nodelease.launch.server import run_server
+    with block_import("ssl"), defer_imports(*_DEFERRED_MODULE_NAMES):
+        from nodelease.launch.server import run_server
 
     gc.freeze()
     gc.enable()

@@ -7,6 +7,7 @@ from nodelease.protocol.limits import Count
 from nodelease.protocol.message import Message
 
 MAX_PACKET_BYTES = 4096
+MAX_LEFT_NODE_COUNT = 500
 RUN_TAG_BYTES = 16
 LOST_FILES_EXIT_CODE = 74  # EX_IOERR. It replaces 0 if a killed process may have left a file incomplete.
 
@@ -36,6 +37,12 @@ class RankExited(Message):
     exit_code: int
 
 
+class NodesLeft(Message):
+    """The run no longer has the nodes with these indices, at most `MAX_LEFT_NODE_COUNT` in a packet."""
+
+    node_indices: list[int]
+
+
 class WorldStarted(Message):
     """A rank of the run's command, on any node, has called MPI_Init."""
 
@@ -48,10 +55,13 @@ class WorldFailed(Message):
 
 
 class StepsCounted(Message):
-    """The steps that run on this node besides the command, for display. At most one is sent in a second."""
+    """The steps that run on this node besides the command, for display. It is sent when a step ends, and
+    otherwise at most once in a second."""
 
     step_count: Count
+    cpu_time_ms: Count = 0  # Of all steps that have ended, as is the next.
+    peak_memory_bytes: Count = 0
 
 
-AgentToServer = ContextFile | NewConnection | RankExited
+AgentToServer = ContextFile | NewConnection | NodesLeft | RankExited
 ServerToAgent = WorldStarted | WorldFailed | StepsCounted

@@ -13,6 +13,8 @@ SOCKET_VARIABLE = "NODELEASE_LAUNCH_SOCKET"
 # It identifies the run from whose command the process stems. In a step from outside it is empty.
 RUN_DIGEST_VARIABLE = "NODELEASE_LAUNCH_RUN"
 TOKEN_VARIABLE = "NODELEASE_SERVER_TOKEN"
+# From `srun`: the indices of the GPUs that the step has on each of its nodes, such as "0,1;2,3".
+STEP_GPUS_VARIABLE = "NODELEASE_STEP_GPUS"
 EXPORT_OPTION = "--export-all"  # The remote shell passes its caller's variables, and starts no shell.
 OPEN_MPI_HOSTFILE_SUFFIX = ".openmpi"
 MASTER_PORTS = range(20_000, 30_000)  # Below the kernel's ephemeral ports.
@@ -138,6 +140,8 @@ def create_rank_variables(
         # The ranks of mpirun inherit it from the script on the first node, and from a remote shell elsewhere.
         "NODELEASE_RANK_COUNT": str((context.command_step if is_launcher else step).rank_count),
     }
+    if array_index := context.command.environment.get("NODELEASE_ARRAY_INDEX"):
+        variables["NODELEASE_ARRAY_INDEX"] = array_index
     defaults = {}
     if (
         variables.get("MASTER_ADDR", "").startswith("127.")
@@ -149,10 +153,16 @@ def create_rank_variables(
     for name in variables.keys() & _REPLACEABLE_NAMES:
         variables[_DEFAULT_PREFIX + name] = variables[name]
         variables[name] = step_variables.get(name, variables[name])
+    gpus, divides_gpus = context.gpus, not is_launcher
+    if "SLURM_STEP_ID" in step_variables:  # Slurm's tasks share their GPUs, and select one by SLURM_LOCALID.
+        variables |= _create_slurm_variables(context, step, local_rank)
+        divides_gpus = "SLURM_GPUS_PER_TASK" in step_variables
+        if (selections := step_variables.get(STEP_GPUS_VARIABLE)) is not None:
+            indices = "".join(selections.split(";")[step.node_index :][:1]).split(",")
+            gpus = [gpu for index, gpu in enumerate(gpus) if str(index) in indices]
     if context.gpus:
-        variables |= _create_gpu_share(
-            context, local_rank, 1 if is_launcher else step.ranks_per_node, step_variables
-        )
+        share = (local_rank, step.ranks_per_node) if divides_gpus else (0, 1)
+        variables |= _create_gpu_share(context, gpus, *share, step_variables)
     if not is_launcher:
         if step.node_count > 1 and "MASTER_ADDR" in variables:  # torchrun's options default to these.
             defaults["PET_NNODES"], defaults["PET_NODE_RANK"] = str(step.node_count), str(step.node_index)
@@ -168,11 +178,21 @@ def create_rank_variables(
     return variables
 
 
+def _create_slurm_variables(context: RunContext, step: Step, local_rank: int) -> dict[str, str]:
+    return {
+        "SLURM_PROCID": str(step.get_rank(local_rank)),
+        "SLURM_LOCALID": str(local_rank),
+        "SLURM_NODEID": str(step.node_index),
+        "SLURM_GTIDS": ",".join(map(str, range(step.get_rank(0), step.get_rank(step.ranks_per_node)))),
+        "SLURMD_NODENAME": context.node_name,
+    }
+
+
 def _create_gpu_share(
-    context: RunContext, local_rank: int, ranks_per_node: int, step_variables: dict[str, str]
+    context: RunContext, gpus: list[str], local_rank: int, ranks_per_node: int, step_variables: dict[str, str]
 ) -> dict[str, str]:
-    """Divide the node's GPUs among its ranks, or those of them that the caller of a step has selected."""
-    share = select_share(context.gpus, local_rank, ranks_per_node)
+    """Divide `gpus` among the node's ranks, or those of them that the caller of a step has selected."""
+    share = select_share(gpus, local_rank, ranks_per_node)
     selections = {name: step_variables[name] for name in GPU_VARIABLES if name in step_variables}
     variables = create_gpu_variables(context.gpu_variable, share)
     defaults = create_device_defaults(variables)

@@ -2,18 +2,21 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import select
 import signal
 import termios
 import threading
+import time
 import tty
 from collections.abc import Callable
 from concurrent.futures import Future
 
 from nodelease.launch.environment import is_external_process
 from nodelease.launch.messages import ResizeTerminal, SendSignal
-from nodelease.launch.step_client import StepClient
+from nodelease.launch.step_client import StepClient, fetch_own_access
+from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.launch import RunAccess, StepResult
 from nodelease.protocol.message import Command
 
@@ -23,6 +26,7 @@ FORWARDED_SIGNALS = {
     *(signal.SIGUSR2, signal.SIGALRM, signal.SIGSTKFLT, signal.SIGXCPU, signal.SIGVTALRM, signal.SIGPROF),
     *(signal.SIGIO, signal.SIGPWR, *range(signal.SIGRTMIN, signal.SIGRTMAX + 1)),
 }
+LOSS_TIMEOUT_S, LOSS_POLL_INTERVAL_S = 60.0, 0.2
 _DEFAULT_TERMINAL_SIZE = (24, 80)
 _READ_BYTES = 2**16
 
@@ -42,13 +46,52 @@ def run_in_foreground(
     is_remote_shell: bool = False,
     write_output: Callable[[int, bytes], None] | None = None,
 ) -> StepResult:
-    """It leaves threads and blocked signals, so the process must exit afterwards.
+    """`write_output` is that of `StepClient`. By default the output goes to this process's streams."""
+    client = StepClient(access, node_indices, ranks_per_node, write_output or write_stream)
+    try:
+        return run_client(
+            access,
+            client,
+            command,
+            has_terminal=has_terminal,
+            has_input=has_input,
+            is_remote_shell=is_remote_shell,
+        )
+    finally:
+        if client.lost_names and access.is_once and not is_external_process(access.secret):
+            with contextlib.suppress(OSError):
+                write_stream(2, f"nodelease: the step was lost on {client.lost_names[0]}\n".encode())
+            wait_for_release(client.lost_names)
 
-    `write_output` is that of `StepClient`. By default the output goes to this process's streams.
+
+def wait_for_release(names: list[str]) -> bool:
+    """Return whether the run's user has given these nodes back.
+
+    If they are lost instead, the scheduler fails or restarts the run meanwhile. It would take a script that
+    went on and exited first for a success.
     """
+    deadline_s = time.monotonic() + LOSS_TIMEOUT_S
+    while time.monotonic() < deadline_s:
+        with contextlib.suppress(NodeleaseError):
+            access = asyncio.run(fetch_own_access())
+            if {*itertools.compress(access.nodes, access.addresses)}.isdisjoint(names):
+                return True
+        time.sleep(LOSS_POLL_INTERVAL_S)
+    return False
+
+
+def run_client(
+    access: RunAccess,
+    client: StepClient,
+    command: Command,
+    *,
+    has_terminal: bool = False,
+    has_input: bool = True,
+    is_remote_shell: bool = False,
+) -> StepResult:
+    """It leaves threads and blocked signals, so the process must exit afterwards."""
 
     async def run_step() -> StepResult:
-        client = StepClient(access, node_indices, ranks_per_node, write_output or _write_output)
         is_inside_run = os.getenv("NODELEASE_NODE") in access.nodes or not is_external_process(access.secret)
         arguments = (client, asyncio.get_running_loop(), has_terminal, is_inside_run)
         threading.Thread(target=_forward_signals, args=arguments, daemon=True).start()
@@ -84,7 +127,7 @@ def _read_terminal_size() -> tuple[int, int]:
     return termios.tcgetwinsize(0) if os.isatty(0) else _DEFAULT_TERMINAL_SIZE
 
 
-def _write_output(descriptor: int, data: bytes) -> None:
+def write_stream(descriptor: int, data: bytes) -> None:
     while data:
         select.select([], [descriptor], [])  # Hydra passes non-blocking pipes.
         data = data[os.write(descriptor, data) :]

@@ -28,13 +28,26 @@ class Step(Struct, frozen=True):
     node_list: str
     ranks_per_node: int
     addresses: dict[int, str]  # By node index. It has at least this node's neighbors in the tree.
+    # If the nodes differ in `ranks_per_node`: (node count, ranks on each) of consecutive nodes.
+    uneven_blocks: tuple[tuple[int, int], ...] = ()
+
+    @property
+    def blocks(self) -> tuple[tuple[int, int], ...]:
+        return self.uneven_blocks or ((self.node_count, self.ranks_per_node),)
 
     @property
     def rank_count(self) -> int:
-        return self.node_count * self.ranks_per_node
+        return self.get_first_rank(self.node_count)
 
     def get_rank(self, local_rank: int) -> int:
-        return self.node_index * self.ranks_per_node + local_rank
+        return self.get_first_rank(self.node_index) + local_rank
+
+    def get_first_rank(self, node_index: int) -> int:
+        rank = 0
+        for node_count, ranks_per_node in self.blocks:
+            rank += min(node_index, node_count) * ranks_per_node
+            node_index = max(0, node_index - node_count)
+        return rank
 
 
 class RunContext(Struct, frozen=True):

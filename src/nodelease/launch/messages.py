@@ -65,6 +65,11 @@ class StartStep(Message):
     # Like ssh: `command` gets the environment and the directory of the run's command, and joins no world.
     is_remote_shell: bool = False
     is_external: bool = False  # It does not stem from the run's command, so the node does not wait for it.
+    shares_input: bool = False  # With `has_input`: every local rank gets a copy.
+
+
+class StartSlurmStep(StartStep):
+    """From `srun`. An agent of 0.5.0 cannot decode it, and would give each of its tasks SLURM_PROCID=0."""
 
 
 class Input(Message):
@@ -101,7 +106,7 @@ class StepEnded(Message):
     reason: str = ""  # As in `StepResult`.
 
 
-Request = JoinWorld | InviteToWorld | GetAccess | StartStep
+Request = JoinWorld | InviteToWorld | GetAccess | StartStep | StartSlurmStep
 WorldMessage = Gather | Broadcast | Failure | EndWorld
 StepInput = Input | ResizeTerminal | SendSignal
 StepOutput = Output | InputConsumed | StepFailed | StepEnded

@@ -31,8 +31,11 @@ class Pmi1Server:
     def __init__(self, service: WorldService, store_name: str) -> None:
         self._service, self._world = service, service.world
         self._store_name = store_name  # Intel MPI derives the names of shared memory from it.
-        step = self._world.step
-        self._values = {_MAPPING_KEY: f"(vector,(0,{step.node_count},{step.ranks_per_node}))"}
+        node_index, mapping = 0, "(vector"
+        for node_count, ranks_per_node in self._world.step.blocks:
+            mapping += f",({node_index},{node_count},{ranks_per_node})"
+            node_index += node_count
+        self._values = {_MAPPING_KEY: f"{mapping})"}
         self._new_values: dict[str, str] = {}
         self._barrier_writers: list[asyncio.StreamWriter] = []
 

@@ -150,7 +150,10 @@ class PmixLibrary:
 
     def _describe_step(self, namespace: str, step: Step, node_names: list[str]) -> list[tuple[str, int, Any]]:
         size = step.ranks_per_node
-        ranks_by_node = [",".join(map(str, range(i * size, (i + 1) * size))) for i in range(step.node_count)]
+        rank_ranges = [
+            range(step.get_first_rank(i), step.get_first_rank(i + 1)) for i in range(step.node_count)
+        ]
+        ranks_by_node = [",".join(map(str, ranks)) for ranks in rank_ranges]
         directory = os.path.join(self._directory, step.id)
         os.makedirs(directory, exist_ok=True)
         items: list[tuple[str, int, Any]] = [
@@ -171,8 +174,10 @@ class PmixLibrary:
             ("pmix.nsdir", _STRING, directory),
             ("pmix.tdir.rmclean", _BOOL, True),
         ]
-        for rank in range(step.rank_count):
-            node_index, local_rank = divmod(rank, size)
+        locations = (
+            (i, local_rank) for i, ranks in enumerate(rank_ranges) for local_rank in range(len(ranks))
+        )
+        for rank, (node_index, local_rank) in enumerate(locations):
             rank_items = (
                 ("pmix.rank", _PROC_RANK, rank),
                 ("pmix.lrank", _UINT16, local_rank),

@@ -23,6 +23,7 @@ from nodelease.launch.control import (
     MAX_PACKET_BYTES,
     AgentToServer,
     NewConnection,
+    NodesLeft,
     RankExited,
     ServerToAgent,
     StepsCounted,
@@ -47,6 +48,7 @@ _MAX_UNIDENTIFIED_COUNT = 512  # Of PMI connections. A further one displaces the
 _MAX_GREETING_BYTES = 2**16
 _MAX_CAUSE_LENGTH = 500
 _STEP_COUNT_DELAY_S = 1.0
+_RESIDENT_SET_ERROR_KIB = 1024
 
 
 def run_server() -> None:
@@ -73,6 +75,7 @@ class StepServer:
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
         self._services: dict[str, WorldService] = {}  # By step id, until the step has ended here.
+        self._left_indices: set[int] = set()
         self._external_step_ids: set[str] = set()
         self._pmi1_servers: dict[str, pmi1.Pmi1Server] = {}
         self._step_started: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
@@ -111,15 +114,24 @@ class StepServer:
     def _change_step_count(self, change: int) -> None:
         def send_count() -> None:
             self._is_count_scheduled = False
-            with contextlib.suppress(OSError):  # A paused agent must not block the steps.
-                self._control.send(
-                    msgspec.msgpack.encode(StepsCounted(self._step_count)), socket.MSG_DONTWAIT
-                )
+            self._send_step_count()
 
         self._step_count += change
+        if change < 0:  # The run may end with the step.
+            self._send_step_count()
         if not self._is_count_scheduled:
             self._is_count_scheduled = True
             self._loop.call_later(_STEP_COUNT_DELAY_S, send_count)
+
+    def _send_step_count(self) -> None:
+        """The kernel counts this process's resident set as that of a new child."""
+        own, steps = map(resource.getrusage, (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
+        peak_kib = steps.ru_maxrss if steps.ru_maxrss > own.ru_maxrss + _RESIDENT_SET_ERROR_KIB else 0
+        message = StepsCounted(
+            self._step_count, round(1000 * (steps.ru_utime + steps.ru_stime)), 1024 * peak_kib
+        )
+        with contextlib.suppress(OSError):  # A paused agent must not block the steps.
+            self._control.send(msgspec.msgpack.encode(message), socket.MSG_DONTWAIT)
 
     def _send_to_agent(self, message: ServerToAgent) -> None:
         self._control.send(msgspec.msgpack.encode(message))
@@ -137,6 +149,8 @@ class StepServer:
         if isinstance(message, RankExited):
             with self._command_service.update() as now_s:
                 self._command_service.world.handle_exit(message.local_rank, message.exit_code, now_s)
+        elif isinstance(message, NodesLeft):
+            self._left_indices.update(message.node_indices)
         elif isinstance(message, NewConnection):
             connection = socket.socket(fileno=descriptors[0])
             connection.set_inheritable(False)
@@ -184,8 +198,13 @@ class StepServer:
 
     async def _send_access(self, channel: Channel) -> None:
         step, node_names = self._context.command_step, self._command_service.world.node_names
-        addresses = [step.addresses.get(index, "") for index in range(step.node_count)]
-        channel.send(Access(RunAccess(self._context.secret, node_names, addresses, step.ranks_per_node)))
+        addresses = [
+            "" if index in self._left_indices else step.addresses.get(index, "")
+            for index in range(step.node_count)
+        ]
+        context = self._context
+        access = RunAccess(context.secret, node_names, addresses, step.ranks_per_node, context.is_once)
+        channel.send(Access(access))
         await channel.receive()
 
     async def _serve_rank(self, connection: socket.socket) -> None:

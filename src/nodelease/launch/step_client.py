@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import io
+import itertools
 import os
 import secrets
 import signal
 import socket
-from collections import defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Awaitable, Callable
 
 import msgspec
@@ -36,6 +37,8 @@ from nodelease.protocol.resources import MAX_RANKS_PER_NODE
 
 LOST_NODE_EXIT_CODE = 255  # As ssh's.
 _INPUT_CHUNK_BYTES = 2**16
+# Of a shared input, which often only rank 0 reads while the others wait for it. Each node buffers this much.
+MAX_UNREAD_INPUT_BYTES = 2**26
 
 
 async def fetch_own_access() -> RunAccess:
@@ -107,21 +110,31 @@ async def capture_step(
 class StepClient:
     """`write_output` gets a descriptor, 1 or 2, and data. With several ranks, the data are whole lines."""
 
+    _request_type = StartStep
+
     def __init__(
         self,
         access: RunAccess,
         node_indices: list[int],
-        ranks_per_node: int,
+        ranks_per_node: int | list[int],
         write_output: Callable[[int, bytes], None],
     ) -> None:
-        self._secret, self._ranks_per_node = access.secret, ranks_per_node
+        self._secret = access.secret
+        self._rank_counts = (
+            [ranks_per_node] * len(node_indices) if isinstance(ranks_per_node, int) else ranks_per_node
+        )
+        self._has_whole_lines = sum(self._rank_counts) > 1
+        self._shares_input = False  # Every rank gets a copy, instead of the first.
         self._names = [access.nodes[index] for index in node_indices]
         self._addresses = [access.addresses[index] for index in node_indices]
         self._write_output = write_output
         self._channels: list[Channel] = []
         self._result = StepResult(0)
-        self._input_consumed = asyncio.Event()
+        self._unread_sizes: dict[Channel, deque[int]] = {}  # Of the chunks of each open one that gets input.
+        self._unread_bytes = Counter[Channel]()
+        self._input_event = asyncio.Event()
         self._is_killed = False
+        self.lost_names: list[str] = []  # Of the nodes that were unreachable, or whose connection has closed.
         # By descriptor. It is written only if more output follows, so a single writer's bytes are unchanged.
         self._pending_separators: dict[int, bytes] = {}
 
@@ -141,12 +154,14 @@ class StepClient:
         with contextlib.ExitStack() as stack:
             await self._connect_nodes(stack)
             is_external = is_external_process(self._secret)
-            for channel, step in zip(self._channels, self._create_steps(), strict=True):
-                has_input = read_input is not None and step.node_index == 0
-                channel.send(StartStep(step, command, has_input, terminal_size, is_remote_shell, is_external))
+            options = (terminal_size, is_remote_shell, is_external, self._shares_input)
+            for channel, step in zip(self._channels, steps := self._create_steps(), strict=True):
+                if has_input := read_input is not None and (step.node_index == 0 or self._shares_input):
+                    self._unread_sizes[channel] = deque()
+                channel.send(self._request_type(step, command, has_input, *options))
             if read_input is not None:
                 stack.callback(asyncio.create_task(self._copy_input(read_input)).cancel)
-            await asyncio.gather(*map(self._follow_node, self._names, self._channels))
+            await asyncio.gather(*map(self._follow_node, steps, self._channels))
         if self._result.failure is not None:
             self._result.exit_code = self._result.exit_code or 1
         return self._result
@@ -164,6 +179,7 @@ class StepClient:
             try:
                 return stack.enter_context(contextlib.closing(await connect_channel(address, self._secret)))
             except OSError as error:
+                self.lost_names.append(name)
                 raise ConflictError(f"cannot start a step on {name}: {error}") from None
 
         tasks = [
@@ -180,49 +196,64 @@ class StepClient:
             from nodelease.protocol.host_lists import format_ordered_host_list  # mpirun starts many clients.
 
             node_list = format_ordered_host_list(self._names)
+        blocks = tuple((len(list(group)), size) for size, group in itertools.groupby(self._rank_counts))
         return [
             Step(
                 step_id,
                 index,
                 count,
                 node_list,
-                self._ranks_per_node,
+                self._rank_counts[index],
                 {peer: self._addresses[peer] for peer in (0, *list_neighbor_indices(index, count))},
+                blocks if len(blocks) > 1 else (),
             )
             for index in range(count)
         ]
 
     async def _copy_input(self, read_input: Callable[[], Awaitable[bytes]]) -> None:
-        while data := await read_input():
-            self._input_consumed.clear()
-            self._channels[0].send(Input(data))
-            await self._input_consumed.wait()
-        self._channels[0].send(Input(b""))
+        max_unread_bytes = MAX_UNREAD_INPUT_BYTES if self._shares_input else 0
+        while self._unread_sizes:
+            data = await read_input()
+            for channel, sizes in self._unread_sizes.items():
+                sizes.append(len(data))
+                self._unread_bytes[channel] += len(data)
+                channel.send(Input(data))
+            if not data:
+                return
+            for channel in list(self._unread_sizes):
+                await channel.drain()
+                while self._unread_bytes[channel] > max_unread_bytes and channel in self._unread_sizes:
+                    self._input_event.clear()
+                    await self._input_event.wait()
 
-    async def _follow_node(self, name: str, channel: Channel) -> None:
+    async def _follow_node(self, step: Step, channel: Channel) -> None:
+        name = self._names[step.node_index]
         buffers: defaultdict[tuple[int, int], LineBuffer] = defaultdict(LineBuffer)  # By rank and descriptor.
-        has_one_rank = len(self._names) * self._ranks_per_node == 1
         while not isinstance(message := await channel.receive(), StepEnded | None):
             if isinstance(message, Output):
                 buffer = buffers[message.local_rank, message.descriptor]
-                data = message.data if has_one_rank else buffer.take_lines(message.data)
-                self._write_lines(message.descriptor, data)
+                data = buffer.take_lines(message.data) if self._has_whole_lines else message.data
+                self._write_lines(step.get_rank(message.local_rank), message.descriptor, data)
             elif isinstance(message, InputConsumed):
-                self._input_consumed.set()
+                self._unread_bytes[channel] -= self._unread_sizes[channel].popleft()
+                self._input_event.set()
             elif isinstance(message, StepFailed):
                 self._record_failure(message.cause, message.exit_code, ends_step=message.is_world)
         channel.close()  # The node goes back once its last step has ended.
-        for (_, descriptor), buffer in buffers.items():
+        self._unread_sizes.pop(channel, None)
+        self._input_event.set()
+        for (local_rank, descriptor), buffer in buffers.items():
             if last_line := buffer.take_last_line():
-                self._write_lines(descriptor, last_line[:-1])
+                self._write_lines(step.get_rank(local_rank), descriptor, last_line[:-1])
                 self._pending_separators[descriptor] = last_line[-1:]
         if message is not None and message.reason:
             self._result.reason = self._result.reason or f"{name}: {message.reason}"
         if message is None:
+            self.lost_names.append(name)
             cause = f"the connection to {name} has closed: the run has ended, or the node is lost"
             self._record_failure(cause, LOST_NODE_EXIT_CODE, ends_step=True)
 
-    def _write_lines(self, descriptor: int, data: bytes) -> None:
+    def _write_lines(self, rank: int, descriptor: int, data: bytes) -> None:
         if data:
             self._write_output(descriptor, self._pending_separators.pop(descriptor, b"") + data)
 

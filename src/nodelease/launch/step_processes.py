@@ -40,7 +40,7 @@ from nodelease.launch.world import World
 from nodelease.launch.world_service import WorldService
 from nodelease.output_files import format_loss_notice
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.inheritance import unpack_variables
+from nodelease.protocol.inheritance import compute_limits, unpack_variables
 
 EXEC_FAILURE_EXIT_CODE = 127
 INHERITED_DESCRIPTOR_LIMITS = resource.getrlimit(resource.RLIMIT_NOFILE)  # The server raises its own.
@@ -65,9 +65,9 @@ class StepProcesses:
         command = context.command if request.is_remote_shell else request.command
         self._command = replace(command, argv=request.command.argv)
         self._pids: set[int] = set()  # The process groups of the ranks.
-        self._input_pipe = ""  # As /proc names it.
+        self._input_pipes: dict[int, str] = {}  # By local rank, as /proc names them.
         self._kill_reason = ""
-        self._input_descriptor: int | None = None
+        self._input_descriptors: list[int] = []
         self._inputs: asyncio.Queue[bytes] = asyncio.Queue()
 
     async def run(self) -> None:
@@ -89,30 +89,40 @@ class StepProcesses:
                 self._inputs.put_nowait(message.data)
             elif isinstance(message, SendSignal):
                 self._signal_ranks(message.signal_number)
-            elif isinstance(message, ResizeTerminal) and self._input_descriptor is not None:
-                termios.tcsetwinsize(self._input_descriptor, message.size)
+            elif isinstance(message, ResizeTerminal) and self._input_descriptors:
+                termios.tcsetwinsize(self._input_descriptors[0], message.size)
         self._channel.close()
         self._signal_ranks(signal.SIGKILL)
 
     async def _write_input(self) -> None:
-        loop = asyncio.get_running_loop()
-        while data := await self._inputs.get():
-            while data and (descriptor := self._input_descriptor) is not None:
-                await _wait_for_descriptor(descriptor, loop.add_writer, loop.remove_writer)
-                try:
-                    data = data[os.write(descriptor, data) :]
-                except BlockingIOError:
-                    pass
-                except OSError:
+        """Each rank reads at its own rate. A chunk is consumed once the last rank has it, or has ended."""
+        queues = [asyncio.Queue[bytes]() for _ in self._input_descriptors]
+        chunk_counts, consumed_count = [0] * len(queues), 0
+
+        async def write_chunks(index: int, descriptor: int) -> None:
+            nonlocal consumed_count
+            while data := await queues[index].get():
+                if not await _write_all(descriptor, data) and not self._request.shares_input:
                     return
-            self._channel.send(InputConsumed())
-        if self._request.terminal_size is None:
-            self._close_input()
+                chunk_counts[index] += 1
+                if min(chunk_counts) > consumed_count:
+                    consumed_count += 1
+                    self._channel.send(InputConsumed())
+            if self._request.terminal_size is None:
+                self._input_descriptors.remove(descriptor)
+                os.close(descriptor)
+
+        async with asyncio.TaskGroup() as group:
+            for item in enumerate(self._input_descriptors):
+                group.create_task(write_chunks(*item))
+            while True:
+                data = await self._inputs.get()
+                for queue in queues:
+                    queue.put_nowait(data)
 
     def _close_input(self) -> None:
-        if self._input_descriptor is not None:
-            os.close(self._input_descriptor)
-            self._input_descriptor = None
+        while self._input_descriptors:
+            os.close(self._input_descriptors.pop())
 
     def _signal_ranks(self, signal_number: int) -> None:
         # A launcher, such as `timeout` or torchrun, cannot pass SIGKILL on to the groups that it has created.
@@ -140,7 +150,7 @@ class StepProcesses:
             stack.callback(os.close, pidfd := linux.open_pidfd(process.pid))
             tasks = [asyncio.create_task(self._copy_output(local_rank, *item)) for item in readers.items()]
             await _wait_until_readable(pidfd)
-            wait = await self._end_process_group(process.pid, tag, exit_code := process.wait())
+            wait = await self._end_process_group(local_rank, process.pid, tag, exit_code := process.wait())
             self._pids.remove(process.pid)
             for task in tasks:
                 task.cancel()
@@ -158,9 +168,13 @@ class StepProcesses:
                 exit_code = LOST_FILES_EXIT_CODE
             self._handle_exit(local_rank, exit_code)
 
-    async def _end_process_group(self, group_id: int, tag: int | None, exit_code: int) -> LeftoverWait:
+    async def _end_process_group(
+        self, local_rank: int, group_id: int, tag: int | None, exit_code: int
+    ) -> LeftoverWait:
         """A process outside the group that is no reader ends with the run."""
-        wait = LeftoverWait(group_id, is_failed_rank=exit_code != 0, input_pipe=self._input_pipe)
+        wait = LeftoverWait(
+            group_id, is_failed_rank=exit_code != 0, input_pipe=self._input_pipes.get(local_rank, "")
+        )
         orphans: set[Orphan] = set()
         while not wait.is_ended:
             await asyncio.sleep(wait.check_at_s - read_clock_s())
@@ -209,9 +223,13 @@ class StepProcesses:
         if request.is_external:
             environment[RUN_DIGEST_VARIABLE] = ""
         cpu_indices = select_cpus(self._context.cores, local_rank, request.step.ranks_per_node)
+        limits = {resource.RLIMIT_NOFILE: INHERITED_DESCRIPTOR_LIMITS} | compute_limits(command.inheritance)
+        if request.command.environment.get("SLURM_CPU_BIND", "").lower().endswith(("none", "no")):
+            cpu_indices = ()
 
         def prepare_child() -> None:
-            resource.setrlimit(resource.RLIMIT_NOFILE, INHERITED_DESCRIPTOR_LIMITS)
+            for kind, values in limits.items():
+                resource.setrlimit(kind, values)
             if tag is not None:
                 set_rank_tag(tag)
             if cpu_indices:
@@ -246,12 +264,13 @@ class StepProcesses:
             os.set_blocking(readers[stream], False)
         if self._request.terminal_size is not None:
             termios.tcsetwinsize(readers[1], self._request.terminal_size)
-            child_ends[0], self._input_descriptor = child_ends[1], os.dup(readers[1])
-        elif self._request.has_input and local_rank == 0:
-            child_ends[0], self._input_descriptor = os.pipe()
+            child_ends[0], self._input_descriptors = child_ends[1], [os.dup(readers[1])]
+        elif self._request.has_input and (local_rank == 0 or self._request.shares_input):
+            child_ends[0], writer = os.pipe()
+            self._input_descriptors.append(writer)
             child_stack.callback(os.close, child_ends[0])
-            self._input_pipe = os.readlink(f"/proc/self/fd/{child_ends[0]}")
-            os.set_blocking(self._input_descriptor, False)
+            self._input_pipes[local_rank] = os.readlink(f"/proc/self/fd/{child_ends[0]}")
+            os.set_blocking(writer, False)
         return readers, child_ends
 
     async def _copy_output(self, local_rank: int, stream: int, reader: int) -> None:
@@ -287,6 +306,20 @@ def _list_descendant_groups(child_pids: set[int]) -> set[int]:
 
 def _read_ids(proc_pid: int | str, field: bytes) -> list[int]:
     return list(map(int, linux.get_status_field(linux.read_proc_file(f"{proc_pid}/status"), field)))
+
+
+async def _write_all(descriptor: int, data: bytes) -> bool:
+    """Return False if the reader has closed its end."""
+    loop = asyncio.get_running_loop()
+    while data:
+        await _wait_for_descriptor(descriptor, loop.add_writer, loop.remove_writer)
+        try:
+            data = data[os.write(descriptor, data) :]
+        except BlockingIOError:
+            pass
+        except OSError:
+            return False
+    return True
 
 
 async def _wait_until_readable(descriptor: int) -> None:

@@ -85,10 +85,11 @@ class LocalCluster:
         pool: Mapping[str, object] | None = None,
         node: Mapping[str, object] | None = None,
         gateway: Mapping[str, object] | None = None,
+        container: Mapping[str, object] | None = None,
     ) -> Self:
         """Start a new cluster or resume a stopped one, and return when every node has registered.
 
-        An omitted argument keeps its stored value. `timeouts`, `policy`, `pool`, `node` and `gateway` are
+        An omitted argument keeps its stored value. `timeouts`, `policy` and the other sections are
         merged into site.toml. A failure or an interrupt leaves no process behind. A new cluster also gets
         certificates for `external_agent_names`, whose agents the caller runs.
         """
@@ -109,7 +110,7 @@ class LocalCluster:
                 try:
                     cluster._kill_processes()
                     sections = {"timeouts": timeouts, "policy": policy, "pool": pool, "node": node}
-                    sections["gateway"] = gateway
+                    sections |= {"gateway": gateway, "container": container}
                     cluster._write_files(manifest, sections, external_agent_names)
                     cluster._start_cluster(manifest, report_progress)
                 except BaseException:
@@ -297,6 +298,9 @@ class LocalCluster:
                     f"{node_count} of {topology.node_count} nodes and {status.service_host_count} of "
                     f"{SERVICE_HOST_COUNT} service hosts have registered"
                 )
+            # A new node is `draining` until its first proof. In a resumed cluster, a notice may be running.
+            if not manifest.is_initialized and (draining_count := status.node_counts.get("draining")):
+                return f"{draining_count} nodes have not confirmed that they are empty"
             return None
 
         report_progress("locating etcd")

@@ -101,12 +101,14 @@ def _run_daemon(state: StateDirectory, manifest: Manifest, config: SiteConfig, d
         case "scheduler":
             from nodelease.scheduler.main import run_scheduler
 
-            run_scheduler(config, daemon.name)
+            run_scheduler(config, daemon.name, state.site_config_path)
         case "service":
             from nodelease.agent.service_host import run_service_host
 
             run_service_host(state.site_config_path, daemon.name, daemon.host, data_directory)
         case "node":
+            # libuv's four threads only resolve IP addresses here, and all nodes share the machine's pids.
+            os.environ["UV_THREADPOOL_SIZE"] = "1"
             tmpdir = state.create_node_tmpdir(daemon.name)
             options = AgentOptions(
                 name=daemon.name,
@@ -117,7 +119,7 @@ def _run_daemon(state: StateDirectory, manifest: Manifest, config: SiteConfig, d
                 hosts_file=str(state.hosts_path),
                 tmpdir_prefix=f"{tmpdir}/" if tmpdir else None,
             )
-            run_agent(config, options)
+            run_agent(config, options, state.site_config_path)
 
 
 if __name__ == "__main__":

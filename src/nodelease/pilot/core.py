@@ -1,5 +1,7 @@
 """The negotiator and the dispatcher, wired together without I/O."""
 
+from collections.abc import Iterable
+
 from nodelease.allocation.negotiator import Negotiator
 from nodelease.config import Policy, Timeouts
 from nodelease.pilot.dispatch.dispatcher import Connect, Dispatcher, Send
@@ -42,8 +44,18 @@ class PilotCore:
         self._next_commit_s = 0.0
         self._awaited_position = 0  # A client or a new session waits for the commit of this log position.
 
+    def set_policy(self, policy: Policy) -> None:
+        self._policy = self.negotiator.policy = policy
+        if self.dispatcher is not None:
+            self.dispatcher.reclaim_grace_s = policy.reclaim_grace_s
+
     def adopt_queue(
-        self, queue: TaskQueue, allocation: Allocation, now_s: float, pool_spec: WorkerPoolSpec | None = None
+        self,
+        queue: TaskQueue,
+        allocation: Allocation,
+        now_s: float,
+        pool_spec: WorkerPoolSpec | None = None,
+        succeeded_nodes: Iterable[str] = (),
     ) -> Dispatcher:
         if (generation_base := get_generation_base(self._incarnation)) > queue.generation_base:
             # A new queue skips ids too, because the restore may have undone a pilot of the same name.
@@ -60,7 +72,7 @@ class PilotCore:
             self._holder_time_limit_s,
         )
         self.dispatcher, self.submission_leases = dispatcher, SubmissionLeases(dispatcher, now_s)
-        pool = WorkerPool(dispatcher, self.negotiator, pool_spec, now_s)
+        pool = WorkerPool(dispatcher, self.negotiator, pool_spec, now_s, succeeded_nodes)
         workload = AdvisedWorkload(dispatcher, self.negotiator, pool, self._timeouts, lambda: self._now_s)
         self.workload = self.negotiator.workload = workload
         self.negotiator.review_offer = workload.review_offer

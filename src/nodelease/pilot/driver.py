@@ -15,7 +15,7 @@ from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.log.values import ValueStorage
 from nodelease.pilot.queue.records import Record
 from nodelease.pilot.queue.task_queue import TaskQueue
-from nodelease.pilot.workers.service import WorkerService, read_pool_spec
+from nodelease.pilot.workers.service import WorkerService, list_succeeded_nodes, read_pool_spec
 from nodelease.protocol.allocation import Allocation, PilotToScheduler, SchedulerToPilot
 from nodelease.protocol.attempts import AgentToPilot
 from nodelease.protocol.errors import UnavailableError
@@ -148,7 +148,10 @@ class PilotDriver(ABC):
     ) -> None:
         """Dispatch from the recovered `queue`, and commit its records in batches, one at a time."""
         pool_spec = await read_pool_spec(storage)
-        dispatcher = self.core.adopt_queue(queue, self.get_allocation(), self._read_clock_s(), pool_spec)
+        succeeded_nodes = await list_succeeded_nodes(queue, pool_spec)
+        dispatcher = self.core.adopt_queue(
+            queue, self.get_allocation(), self._read_clock_s(), pool_spec, succeeded_nodes
+        )
         self._start_task(self.workers.store_specs(storage))
         self._start_task(self._save_snapshots(log, queue))
         if dispatcher.uses_permits:

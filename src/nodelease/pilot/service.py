@@ -12,6 +12,7 @@ from nodelease.config import SiteConfig
 from nodelease.file_calls import start_file_call
 from nodelease.lease_permits import LeasePermits
 from nodelease.pilot.agent_links import AgentLinks
+from nodelease.pilot.audit import MERGE_INTERVAL_S, QueueAudit
 from nodelease.pilot.core import TICK_INTERVAL_S
 from nodelease.pilot.dispatch.dispatcher import Connect, Send
 from nodelease.pilot.dispatch.node_health import NodeHealth
@@ -19,6 +20,9 @@ from nodelease.pilot.driver import PilotDriver
 from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.log.storage import SiteStorage, retry_call
 from nodelease.pilot.publisher import Publisher
+from nodelease.pilot.queue.records import Record
+from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.pilot.store_usage import StoreUsage
 from nodelease.pilot.waiters import Waiters
 from nodelease.protocol.allocation import (
     LeaseRenewed,
@@ -28,18 +32,25 @@ from nodelease.protocol.allocation import (
     SchedulerToPilot,
 )
 from nodelease.protocol.attempts import AgentToPilot, AttemptId, OutputChunk, ReadOutput
-from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.clock import measure_offset_s, read_clock_s
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import get_generation_base
-from nodelease.protocol.quota import LAUNCH_USAGE_INTERVAL_S, may_start_tasks
+from nodelease.protocol.quota import LAUNCH_USAGE_INTERVAL_S
+from nodelease.protocol.revocations import (
+    CERTIFICATE_REVOCATION_PREFIX,
+    compute_validity_limits,
+    decode_revocations,
+)
 from nodelease.results.publisher_process import PublisherPool
 from nodelease.store.client import StoreClient
 from nodelease.store.writer import GENERATION_KEY, FencedError
+from nodelease.transport.connection import revoke_certificates
 from nodelease.transport.leader_link import LeaderLink
 from nodelease.transport.tls import Identity, create_context
 
 OUTPUT_TIMEOUT_S = 10.0
 CLIENT_IDLE_S = 60.0
+REVOCATION_INTERVAL_S = 10.0
 RECOVERY_ERROR_DURATION_S = 2.0  # A process that cannot recover its queue answers with the cause, then exits.
 # After a longer `_advance`, as with thousands of shapes, calls and commits get as much time before the next.
 LONG_ADVANCE_S = 0.05
@@ -49,7 +60,8 @@ _logger = logging.getLogger(__name__)
 
 class PilotService(PilotDriver):
     _leader: LeaderLink  # Set by `run`.
-    publisher: Publisher  # Set before the dispatcher.
+    publisher: Publisher  # Set before the dispatcher, as is the next.
+    audit: QueueAudit
 
     def __init__(
         self, config: SiteConfig, identity: Identity, name: str, incarnation: int, store_client: StoreClient
@@ -60,6 +72,7 @@ class PilotService(PilotDriver):
         self._config = config
         self._incarnation = incarnation
         self._store_client = store_client
+        self.store_usage = StoreUsage(config.store_quota_mb << 20, has_archive=bool(config.archive_directory))
         self._waiters = Waiters()
         self._context = create_context(config.tls_directory, identity, is_server=False)
         self._task_group = asyncio.TaskGroup()
@@ -82,12 +95,14 @@ class PilotService(PilotDriver):
                 self._start_task(self._leader.run(self._config.scheduler, self._context))
                 self._start_task(self._recover_and_serve_queue())
                 self._start_task(self._monitor_store_access())
+                self._start_task(self._track_revocations())
                 while not self.core.negotiator.is_fenced:
                     idle_s = 0.0 if self._call_count else read_clock_s() - self._called_at_s
                     self.core.negotiator.is_idle = idle_s > CLIENT_IDLE_S
                     if self.core.dispatcher is not None:
                         # Only a running process lets a lease expire.
                         self.core.negotiator.is_idle &= not self.core.dispatcher.queue.leased_ranges
+                        self.core.negotiator.is_idle &= self.audit.is_settled
                         self.core.dispatcher.has_queued_handshakes = self._agents.handshakes.is_backlogged
                     self._advance()
                     await asyncio.sleep(TICK_INTERVAL_S)
@@ -96,6 +111,12 @@ class PilotService(PilotDriver):
             _logger.info("exiting: %s", errors.exceptions[0])
         finally:
             self._has_exited = True
+
+    def apply_config(self, config: SiteConfig) -> None:
+        self._config = config
+        self.core.set_policy(config.policy)
+        if hasattr(self, "_leader"):
+            self._leader.dialer.set_replicas(config.scheduler)
 
     @contextlib.contextmanager
     def track_call(self) -> Iterator[None]:
@@ -129,7 +150,7 @@ class PilotService(PilotDriver):
 
     def _advance(self) -> None:
         if self.core.dispatcher is not None:
-            self.core.dispatcher.unix_offset_s = time.time() - read_clock_s()
+            self.core.dispatcher.unix_offset_s = measure_offset_s(time.time, read_clock_s)
         started_at_s = read_clock_s()
         super()._advance()
         self._agents.flush()
@@ -204,10 +225,24 @@ class PilotService(PilotDriver):
             if dispatcher.queue.counts["queued"] or dispatcher.queue.counts["running"]:
                 with contextlib.suppress(UnavailableError):
                     usage_fraction = await self._store_client.get_usage_fraction(LAUNCH_USAGE_INTERVAL_S)
-                    share = log.unarchived_result_byte_count / (self._config.store_quota_mb * 2**20)
-                    pilot_count = self.renewal.user_pilot_count if self.renewal else 1
-                    dispatcher.window.is_store_full = not may_start_tasks(usage_fraction, share, pilot_count)
+                    self.store_usage.read_fraction = usage_fraction
+                    self._apply_store_usage(log)
             await asyncio.sleep(LAUNCH_USAGE_INTERVAL_S)
+
+    def _apply_store_usage(self, log: QueueLog) -> None:
+        pilot_count = self.renewal.user_pilot_count if self.renewal else 1
+        if (dispatcher := self.core.dispatcher) is not None:
+            dispatcher.window.is_store_full = not self.store_usage.may_start_tasks(
+                log.unarchived_result_byte_count, pilot_count, read_clock_s()
+            )
+
+    async def _track_revocations(self) -> None:
+        """The scheduler takes a revoked node away, but the link to a former node is kept for its return."""
+        while True:
+            await asyncio.sleep(REVOCATION_INTERVAL_S)
+            with contextlib.suppress(UnavailableError):
+                values = await self._store_client.get_prefix(CERTIFICATE_REVOCATION_PREFIX)
+                revoke_certificates(compute_validity_limits(decode_revocations(values.values())))
 
     async def _monitor_store_access(self) -> None:
         """A leader that stays while a read times out has the store, so only this host is cut off from it."""
@@ -231,6 +266,14 @@ class PilotService(PilotDriver):
                     )
                     negotiator.is_store_unreachable = True
 
+    async def _close_audit_entries(self, queue: TaskQueue) -> None:
+        """Its first pass closes those of earlier incarnations."""
+        while True:
+            self.audit.close_entries()
+            if self.audit.has_changes:
+                self.core.request_commit(queue)
+            await asyncio.sleep(MERGE_INTERVAL_S)
+
     async def _recover_and_serve_queue(self) -> None:
         allocation = await self._wait_for_allocation()
         storage = await SiteStorage.open(
@@ -247,11 +290,22 @@ class PilotService(PilotDriver):
                 self.recovery_error = str(error)
                 await asyncio.sleep(RECOVERY_ERROR_DURATION_S)
             raise
+        audit = self.audit = QueueAudit(self.name, allocation.queue_id)
+        audit.adopt_entries(await retry_call(lambda: storage.read_prefix(audit.open_prefix)))
         process = PublisherPool(allocation.user)
         publisher = Publisher(log, storage, queue, allocation.queue_id, process, self._get_node_health)
         self.publisher = publisher
         await publisher.recover()
         self._start_task(self._monitor_store_usage(log))
+        self._start_task(self._close_audit_entries(queue))
         self._start_task(publisher.run_publications(self.wait_for_commit))
         _logger.info("serving the queue", extra={"incarnation": self._incarnation, "tasks": queue.counts})
-        await self._serve_queue(queue, log, storage, publisher.write_batch)
+
+        async def write_batch(records: list[Record]) -> None:
+            former_byte_count = log.written_byte_count
+            log.attach_changes(*audit.take_changes())
+            await publisher.write_batch(records)
+            self.store_usage.record_write(log.written_byte_count - former_byte_count, read_clock_s())
+            self._apply_store_usage(log)
+
+        await self._serve_queue(queue, log, storage, write_batch)

@@ -131,7 +131,9 @@ class TaskRoutes:
     ) -> Receipt:
         self._require_pilot_user(request)
         async with self._service.admit_submission():
-            return await self._tasks.submit_tasks(body, staging_directory, _get_call_id(request))
+            return await self._tasks.submit_tasks(
+                body, staging_directory, _get_call_id(request), get_principal(request).actor
+            )
 
     async def _list_tasks(
         self,
@@ -163,16 +165,16 @@ class TaskRoutes:
 
     async def _resubmit_tasks(self, request: web.Request, body: Resubmission) -> Receipt:
         async with self._service.admit_submission():
-            return await self._tasks.resubmit_tasks(body, _get_call_id(request))
+            return await self._tasks.resubmit_tasks(body, _get_call_id(request), get_principal(request).actor)
 
     async def _cancel_tasks(self, request: web.Request, body: TaskSelection) -> TaskSummary:
-        return await self._tasks.cancel_tasks(body, _get_call_id(request))
+        return await self._tasks.cancel_tasks(body, _get_call_id(request), get_principal(request).actor)
 
     async def _purge_tasks(self, request: web.Request, body: TaskSelection) -> TaskSummary:
-        return await self._tasks.purge_tasks(body, _get_call_id(request))
+        return await self._tasks.purge_tasks(body, _get_call_id(request), get_principal(request).actor)
 
-    async def _delete_stdout_files(self, _: web.Request, body: StdoutDeletion) -> TaskSummary:
-        return await self._tasks.delete_stdout_files(body.task_ids)
+    async def _delete_stdout_files(self, request: web.Request, body: StdoutDeletion) -> TaskSummary:
+        return await self._tasks.delete_stdout_files(body.task_ids, get_principal(request).actor)
 
     async def _list_leases(self, _: web.Request) -> dict[str, float | None]:
         """Return the seconds since the last renewal, if known, of each lease that has unfinished tasks."""
@@ -187,7 +189,7 @@ class TaskRoutes:
     async def _start_workers(self, request: web.Request, body: WorkerPoolSpec) -> WorkerPoolReceipt:
         self._require_pilot_user(request)
         return await self._tasks.change_workers(
-            _get_call_id(request), lambda: self._tasks.start_workers(body)
+            _get_call_id(request), lambda: self._tasks.start_workers(body, get_principal(request).actor)
         )
 
     async def _get_workers(
@@ -202,7 +204,8 @@ class TaskRoutes:
         self, request: web.Request, body: WorkerPoolSelection, wait: Wait = 0.0
     ) -> WorkerPoolReceipt:
         return await self._tasks.change_workers(
-            _get_call_id(request), lambda: self._service.workers.stop_pool(body.id, wait)
+            _get_call_id(request),
+            lambda: self._tasks.stop_workers(body.id, wait, get_principal(request).actor),
         )
 
     async def _explain_task(self, _: web.Request, id: Index) -> TaskDetail:

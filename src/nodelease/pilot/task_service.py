@@ -9,20 +9,23 @@ from msgspec.structs import replace
 
 from nodelease.config import SiteConfig
 from nodelease.pilot import views
+from nodelease.pilot.audit import describe_selection, describe_submission
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.output import delete_outputs, explain_unreadable_output, read_output
 from nodelease.pilot.queue import resubmissions, selections, submissions
 from nodelease.pilot.queue.entries import IdRange, Shape
 from nodelease.pilot.queue.node_sizes import find_oversized_task
-from nodelease.pilot.queue.records import CallLimited
+from nodelease.pilot.queue.records import CallLimited, StoredReceipt
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.queue.validation import validate_submission
 from nodelease.pilot.restored_output import MissingOutputScanner
 from nodelease.pilot.service import PilotService
 from nodelease.protocol.attempts import AttemptId
 from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.containers import create_missing_launcher_error
 from nodelease.protocol.errors import NotFoundError, UnavailableError
 from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S
+from nodelease.protocol.resources import Actor
 from nodelease.protocol.tasks import (
     Receipt,
     Resubmission,
@@ -32,6 +35,7 @@ from nodelease.protocol.tasks import (
     TaskSelection,
     TaskSummary,
 )
+from nodelease.protocol.upgrades import is_outdated_agent, require_upgraded
 from nodelease.protocol.workers import WorkerPoolReceipt, WorkerPoolSpec
 from nodelease.store.client import StoreClient
 
@@ -74,21 +78,43 @@ class TaskService:
         async with self.read_queue() as dispatcher:
             return views.summarize_tasks(dispatcher)
 
-    async def submit_tasks(self, submission: Submission, staging_directory: str, call_id: str) -> Receipt:
+    async def submit_tasks(
+        self, submission: Submission, staging_directory: str, call_id: str, actor: Actor
+    ) -> Receipt:
         validated = await validate_submission(submission, self._service.get_dispatcher().queue.source)
+        if validated.first_container is not None and self._config.container is None:
+            index, image = validated.first_container
+            raise create_missing_launcher_error(f"tasks[{index}].container", image)
         validated.call_id = call_id
-        conditions = await self._read_conditions(validated.shapes)
+        new_feature = "container" if validated.first_container else "preempt" if validated.has_preempt else ""
+        conditions = self._add_audit(await self._read_conditions(validated.shapes), actor, "tasks_submitted")
         lock = self._reference_lock if validated.has_references else contextlib.nullcontext()
         async with self.read_queue() as dispatcher:
             # A retry of an accepted submission gets its receipt, whatever has become of the directory.
-            if staging_directory and not (
+            if (staging_directory or new_feature) and not (
                 submissions.find_call(dispatcher.queue, call_id, validated.key)
                 or await submissions.find_receipt(dispatcher.queue, validated.key)
             ):
-                await self._service.publisher.require_writable_directory(staging_directory)
+                if new_feature:
+                    self._require_upgraded_agents(new_feature)
+                if staging_directory:
+                    await self._service.publisher.require_writable_directory(staging_directory)
             async with lock:
                 receipt = await submissions.submit_tasks(dispatcher.queue, validated, conditions)
         return replace(receipt, is_pilot_active=dispatcher.is_active)
+
+    def _add_audit(
+        self, conditions: submissions.Conditions, actor: Actor, kind: str
+    ) -> submissions.Conditions:
+        def record_acceptance(receipt: StoredReceipt) -> None:
+            self._service.audit.record_change(actor, kind, describe_submission(receipt))
+
+        return conditions._replace(record_acceptance=record_acceptance)
+
+    def _require_upgraded_agents(self, feature: str) -> None:
+        """Agents are upgraded last, so they also stand for a service host that could not open the queue."""
+        grants = self._service.get_allocation().nodes
+        require_upgraded(feature, "agent", [g.node for g in grants if is_outdated_agent(g.description)])
 
     async def find_keys(self, keys: list[str]) -> dict[str, IdRange]:
         id_ranges = {}
@@ -99,15 +125,26 @@ class TaskService:
                 await dispatcher.queue.source.yield_control()
         return id_ranges
 
-    async def resubmit_tasks(self, request: Resubmission, call_id: str) -> Receipt:
-        conditions = await self._read_conditions({})
+    async def resubmit_tasks(self, request: Resubmission, call_id: str, actor: Actor) -> Receipt:
+        conditions = self._add_audit(await self._read_conditions({}), actor, "tasks_resubmitted")
         async with self.read_queue() as dispatcher, self._reference_lock:
             receipt = await resubmissions.resubmit_tasks(dispatcher.queue, request, conditions, call_id)
         return replace(receipt, is_pilot_active=dispatcher.is_active)
 
-    async def cancel_tasks(self, selection: TaskSelection, call_id: str) -> TaskSummary:
+    def _admit_selection(
+        self, selection: TaskSelection, call_id: str, actor: Actor, kind: str
+    ) -> TaskSelection:
+        """Return the result of `limit_selection`. The first copy of a valid call gets an audit entry."""
+        queue = self._service.get_dispatcher().queue
+        is_repeated = call_id in queue.call_stop_ids
+        limited_selection = selections.limit_selection(queue, selection, call_id)
+        if not is_repeated:
+            self._service.audit.record_change(actor, kind, describe_selection(selection))
+        return limited_selection
+
+    async def cancel_tasks(self, selection: TaskSelection, call_id: str, actor: Actor) -> TaskSummary:
         async with self.read_queue() as dispatcher:
-            selection = selections.limit_selection(dispatcher.queue, selection, call_id)
+            selection = self._admit_selection(selection, call_id, actor, "tasks_cancelled")
             for record in selections.plan_cancellation(dispatcher.queue, selection):
                 dispatcher.cancel_tasks(record)
                 await dispatcher.queue.source.yield_control()
@@ -127,19 +164,22 @@ class TaskService:
                 "rename of its result directory completes; the other tasks are cancelled"
             )
 
-    async def purge_tasks(self, selection: TaskSelection, call_id: str) -> TaskSummary:
+    async def purge_tasks(self, selection: TaskSelection, call_id: str, actor: Actor) -> TaskSummary:
         """Return once a snapshot has deleted the tasks' pages."""
         async with self.read_queue() as dispatcher:
-            selection = selections.limit_selection(dispatcher.queue, selection, call_id)
+            selection = self._admit_selection(selection, call_id, actor, "tasks_purged")
             await selections.purge_tasks(dispatcher.queue, selection, self._delete_outputs)
             self._complete_call(call_id)
             position = self._service.core.request_commit(dispatcher.queue)
         await self._service.wait_until(lambda: self._service.snapshot_position >= position)
         return await self.summarize_tasks()
 
-    async def delete_stdout_files(self, task_ids: list[int]) -> TaskSummary:
+    async def delete_stdout_files(self, task_ids: list[int], actor: Actor) -> TaskSummary:
         async with self.read_queue() as dispatcher:
-            await self._delete_outputs(await views.list_stdout_files(dispatcher.queue, task_ids))
+            paths = await views.list_stdout_files(dispatcher.queue, task_ids)
+            selection = TaskSelection(id_ranges=[(task_id, task_id) for task_id in task_ids])
+            self._service.audit.record_change(actor, "stdout_deleted", describe_selection(selection))
+            await self._delete_outputs(paths)
             return views.summarize_tasks(dispatcher)
 
     async def wait_for_tasks(self, timeout_s: float) -> TaskSummary:
@@ -186,12 +226,20 @@ class TaskService:
         if call_id:
             self._service.get_dispatcher().queue.append(CallLimited(call_id, 0))
 
-    async def start_workers(self, spec: WorkerPoolSpec) -> WorkerPoolReceipt:
+    async def start_workers(self, spec: WorkerPoolSpec, actor: Actor) -> WorkerPoolReceipt:
+        if spec.until_success:
+            self._require_upgraded_agents("until_success")
         shapes = {Shape(spec.slots or 1, spec.memory_mb, spec.gpus, None): 0}
         node_sizes = (await self._read_conditions(shapes)).node_sizes
         if error := find_oversized_task(shapes, node_sizes, is_entry=False):
             raise error
-        return await self._service.workers.start_pool(spec)
+        return await self._service.workers.start_pool(
+            spec, lambda: self._service.audit.record_change(actor, "workers_started", f"pool {spec.id}")
+        )
+
+    async def stop_workers(self, pool_id: str, wait_s: float, actor: Actor) -> WorkerPoolReceipt:
+        self._service.audit.record_change(actor, "workers_stopped", f"pool {pool_id}")
+        return await self._service.workers.stop_pool(pool_id, wait_s)
 
     async def wait_for_results(self, cursor: int | None, timeout_s: float) -> ResultPage:
         queue = self._service.get_dispatcher().queue
@@ -259,8 +307,14 @@ class TaskService:
 
         await self._service.wait_until(is_decided, timeout_s)
         renewal = self._service.renewal if is_decided() else None
-        usage_fraction = await self._store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
+        usage = self._service.store_usage
+        usage.read_fraction = await self._store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
         node_sizes = renewal.node_sizes if renewal else ()
         pilot_count = self._service.renewal.user_pilot_count if self._service.renewal else 1
-        quota_bytes = self._config.store_quota_mb << 20
-        return submissions.Conditions(usage_fraction, node_sizes, quota_bytes, pilot_count)
+        return submissions.Conditions(
+            usage.read_fraction,
+            node_sizes,
+            usage.quota_bytes,
+            pilot_count,
+            lambda byte_count: usage.predict_fraction(byte_count, read_clock_s()),
+        )

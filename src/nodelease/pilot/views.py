@@ -188,7 +188,7 @@ def _describe_attempt(record: AttemptRecord) -> Attempt:
         outcome.attempt_id.attempt,
         record.node,
         outcome.epoch,
-        "not_started" if outcome.node_error else outcome.kind,
+        "not_started" if outcome.node_error else "preempted" if outcome.is_preempted else outcome.kind,
         outcome.exit_code,
         outcome.duration_s,
         record.start_time,

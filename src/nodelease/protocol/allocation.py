@@ -84,6 +84,10 @@ class Renew(Message):
     allocation_version: tuple[int, int] | None = None
     worker_slot_s: FiniteFloat = 0.0  # As in `Pilot`, as is the next.
     killed_worker_count: Count = 0
+    # If `Allocation.awaits_attachment`: the urgent nodes on which it cannot start a task yet.
+    unattached_nodes: list[str] = []
+    has_succeeded: bool = False  # As `WorkerPoolSpec.until_success` defines it.
+    preempted_slot_s: FiniteFloat = 0.0  # The part of `killed_slot_s` that its own tasks have caused.
 
     def __post_init__(self) -> None:
         self.wait_reason = truncate_text(self.wait_reason)
@@ -127,6 +131,8 @@ class NodeGrant(Part, frozen=True):
     is_reachable: bool = True  # From the scheduler.
     is_drained: bool = False  # Reclaimed by an administrator, who waits for this node alone.
     needed_time_s: float = 0.0  # The next owner starts no earlier, so an empty node is kept until then.
+    is_urgent: bool = False  # An urgent request has granted it, so it is firm, also while it is idle.
+    has_maintenance: bool = False  # A maintenance window follows `end_time_s`.
 
 
 class Offer(Part, frozen=True):
@@ -156,6 +162,7 @@ class Allocation(Message):
     seal_id: int = 0  # Unless it is 0, the queue is sealed: the pilot adds no task, and confirms that.
     # In cluster time, since the pilot last reported its tasks, or else since the previous term's last commit.
     unobserved_period_s: tuple[float, float] = (0.0, 0.0)
+    awaits_attachment: bool = False  # An urgent request is granted by a `Renew` without `unattached_nodes`.
 
 
 class AllocationDelta(Message):

@@ -10,7 +10,7 @@ from nodelease.protocol.message import Command, LeaseTimeouts, Message, Part
 RejectReason = Literal["epoch", "credential", "incarnation", "sequence", "ended", "resources"]
 
 # exited:      it ended before we signalled it, or could not be executed (exit code 127).
-# reclaimed:   we signalled or killed it for a Revoke or the end of the grant, whatever its exit code.
+# reclaimed:   we signalled or killed it for a Revoke, a preemption or the grant's end, with any exit code.
 # cancelled:   we killed it for a `Cancel`.
 # timed_out:   we killed it at its time limit.
 # lost:        it died with the node lease, the containment or the agent.
@@ -74,6 +74,9 @@ class Launch(Message):
 class Cancel(Message):
     authority: Authority
     attempt_id: AttemptId
+    # With it, this is a preemption: the attempt gets the grant's signal, SIGKILL this much later, and the
+    # outcome `reclaimed`. An attempt that has had a notice gets no other.
+    notice_s: float | None = None
 
 
 class RenewLease(Message):
@@ -135,6 +138,7 @@ class Outcome(Part, frozen=True):
     marker_suffix: str = ""  # That of the `ResultTarget`, if the node has created a marker.
     is_interrupted: bool = False  # Of a rank, as in `NodeReport`.
     is_revalidated: bool = False  # The node has looked up all `stale_directories` of the `Launch`.
+    is_preempted: bool = False  # It is `reclaimed` for a task of its own pilot.
 
     @property
     def output_error(self) -> str:
@@ -180,6 +184,7 @@ class Attached(Message):
     state: Literal["active", "draining", "ended"]
     running: list[tuple[AttemptId, float]]  # With the start time of each.
     outcomes: list[Outcome]  # All unconfirmed outcomes of the queue, of any epoch.
+    preempted_task_ids: list[int] = []  # Those of `running` that have got the notice of a preemption.
 
 
 class AttemptsEnded(Message):

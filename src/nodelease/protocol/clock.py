@@ -2,16 +2,23 @@
 
 import math
 import time
+from collections.abc import Callable
 from functools import cache
 from pathlib import Path
 
 # The largest relative rate difference between two clocks for which conversions stay conservative.
 MAX_CLOCK_DRIFT = 2e-4
+OFFSET_SAMPLE_COUNT = 3
 
 
 def read_clock_s() -> float:
     """Return the clock of all local deadlines. It counts suspended time and ignores wall-clock steps."""
     return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+def measure_offset_s(read_target_s: Callable[[], float], read_source_s: Callable[[], float]) -> float:
+    """Return target minus source. A stall between two readings makes that sample too small."""
+    return max(read_target_s() - read_source_s() for _ in range(OFFSET_SAMPLE_COUNT))
 
 
 @cache

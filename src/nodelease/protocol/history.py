@@ -4,6 +4,9 @@ from msgspec import Struct
 
 from nodelease.protocol.identifiers import OwnerKind
 
+AUDIT_PREFIX = "audit/"  # Of the store's keys with entries that are not events yet; see api/audit.py.
+ALLOCATION_PAGE_SIZE = 10_000
+
 
 class Ownership(Struct, frozen=True):
     """From a grant until its fence or, with a notice, until the proof of emptiness or the kill time."""
@@ -46,8 +49,26 @@ class Usage(Struct, kw_only=True):
     killed_worker_count: int = 0
 
 
+class AccountUsage(Struct):
+    account: str | None  # None for work without one.
+    node_s: float = 0.0
+    charged_node_s: float = 0.0  # With the factor for urgent time, and without the next.
+    credited_node_s: float = 0.0  # For work that a reclaim, a preemption or a lost node has killed.
+
+
+class ChargedAllocation(AccountUsage, kw_only=True):
+    sequence: int  # Of its last event. It identifies the record.
+    owner: str
+    user: str
+    state: str
+    start_time: float
+    end_time: float
+    batch_job_id: str | None  # Of a script that ran as a job of Slurm, which has billed it too.
+
+
 class UsageReport(Struct):
     start_time: float
     end_time: float
     users: list[Usage]
     allocations: list[Usage]  # Each pilot, and each user's urgent requests and jobs together.
+    accounts: list[AccountUsage] = []  # An allocation counts in the period in which it ends.

@@ -1,6 +1,7 @@
 """Host lists such as `node[0001-0300]`."""
 
 import itertools
+import operator
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -14,6 +15,10 @@ from nodelease.protocol.resources import MAX_NODE_COUNT
 
 _RANGE_PATTERN = re.compile(r" *([0-9]{1,64})(?:-([0-9]{1,64})(?:/[0-9]{1,64})?)? *")
 _NUMBER_PATTERN = re.compile(r"([0-9]+)")
+_DIGITS_TO_ZERO = str.maketrans("123456789", "0" * 9)
+_LINE_PATTERN = re.compile(
+    r"^(.*[^0-9\n]|)([0-9]+)(.*)$|^(.+)$", re.MULTILINE
+)  # With its last number, if any.
 _LAST_NUMBER_PATTERN = re.compile(r"(.*?)([0-9]+)([^0-9]*)")
 
 
@@ -46,6 +51,13 @@ def get_sort_key(name: str) -> list[tuple[int, str]]:
     return [(len(part) if part.isdigit() else 0, part) for part in _NUMBER_PATTERN.split(name)]
 
 
+def sort_names(names: Iterable[str]) -> list[str]:
+    """Return them in the order of `get_sort_key`, which is the plain one if only their digits differ."""
+    names = sorted(names)
+    shapes = set("\n".join(names).translate(_DIGITS_TO_ZERO).split("\n"))
+    return names if len(shapes) == 1 else sorted(names, key=get_sort_key)
+
+
 def format_host_list(names: Iterable[str]) -> str:
     """NodeSet parses each pattern slowly, so it gets one for all names that differ in their last number."""
     patterns, numbers = [], defaultdict(list)
@@ -60,7 +72,12 @@ def format_host_list(names: Iterable[str]) -> str:
 
 def format_ordered_host_list(sorted_names: Iterable[str]) -> str:
     """Fold only adjacent names, from their last number to their first, so that the order stays."""
-    patterns = [_NUMBER_PATTERN.split(name) for name in sorted_names]
+    patterns = []
+    rows = _LINE_PATTERN.findall("\n".join(sorted_names))
+    for (prefix, suffix, plain_name), group in itertools.groupby(rows, operator.itemgetter(0, 2, 3)):
+        numbers = [row[1] for row in group]
+        last_part = numbers[0] if len(numbers) == 1 else f"[{_format_ranges(numbers)}]"
+        patterns.append([plain_name] if plain_name else [*_NUMBER_PATTERN.split(prefix), last_part, suffix])
     for index in reversed(range(1, max(map(len, patterns), default=0), 2)):
         patterns = list(_fold_number(patterns, index))
     return ",".join(map("".join, patterns))

@@ -1,7 +1,9 @@
 """What a command inherits from the process that submitted it. See journal/inherited-environment.md."""
 
+import functools
 import os
 import re
+import resource
 import zlib
 from collections.abc import Mapping
 from typing import Annotated
@@ -13,6 +15,18 @@ from nodelease.protocol.errors import InvalidInputError
 MAX_INHERITED_BYTES = 2**20  # Before compression.
 # In a run, it names further variables that describe the run. What the run submits does not inherit them.
 RUN_NAMES_VARIABLE = "NODELEASE_RUN_VARIABLES"
+# Among the inherited variables, which every release passes on, it has the submitter's soft limits, such as
+# "stack:8388608,core:-1". No command gets it as a variable.
+LIMITS_VARIABLE = "NODELEASE_SOFT_LIMITS"
+# With the lowest value that applies: a command's parent has it for a moment. A low `memlock` would disable
+# RDMA, so that limit is only raised. The other limits are those by which sites protect their login nodes.
+_INHERITED_LIMITS = {
+    "stack": (resource.RLIMIT_STACK, 2**20),
+    "nofile": (resource.RLIMIT_NOFILE, 64),
+    "core": (resource.RLIMIT_CORE, 0),
+    "memlock": (resource.RLIMIT_MEMLOCK, None),
+}
+_LIMIT_PATTERN = re.compile(r"([a-z]+):(-1|[0-9]{1,18})(?:,|$)")
 _VARIABLES_PATTERN = re.compile(rb"(?:[^=\0]++=[^\0]*+\0)*+")
 
 
@@ -35,9 +49,34 @@ def pack_variables(variables: Mapping[bytes, bytes]) -> bytes:
     return zlib.compress(data) if data else b""
 
 
+def format_soft_limits() -> bytes:
+    """Return the value of `LIMITS_VARIABLE` for this process."""
+    limits = (f"{name}:{resource.getrlimit(kind)[0]}" for name, (kind, _) in _INHERITED_LIMITS.items())
+    return ",".join(limits).encode()
+
+
+@functools.lru_cache(maxsize=2)
+def compute_limits(inheritance: Inheritance | None) -> dict[int, tuple[int, int]]:
+    """Return the arguments of `setrlimit` by resource, within the hard limits of this process."""
+    text = (b"\0" + _decompress_variables(inheritance)).partition(b"\0%s=" % LIMITS_VARIABLE.encode())[2]
+    limits = {}
+    for name, value in _LIMIT_PATTERN.findall(os.fsdecode(text[:1024].partition(b"\0")[0])):
+        if name in _INHERITED_LIMITS:
+            kind, min_value = _INHERITED_LIMITS[name]
+            soft_limit, hard_limit = resource.getrlimit(kind)
+            values = (soft_limit if min_value is None else min_value, int(value))
+            limits[kind] = (min(max(values, key=_rank_limit), hard_limit, key=_rank_limit), hard_limit)
+    return limits
+
+
+def _rank_limit(value: int) -> int:
+    return value % 2**64  # RLIM_INFINITY is -1.
+
+
 def unpack_variables(inheritance: Inheritance | None) -> dict[str, str]:
     entries = os.fsdecode(_decompress_variables(inheritance)).split("\0")[:-1]
-    return dict(entry.split("=", 1) for entry in entries)
+    (variables := dict(entry.split("=", 1) for entry in entries)).pop(LIMITS_VARIABLE, None)
+    return variables
 
 
 def _decompress_variables(inheritance: Inheritance | None) -> bytes:

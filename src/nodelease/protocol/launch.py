@@ -14,6 +14,7 @@ class RunAccess(Struct, frozen=True):
     nodes: list[str]
     addresses: list[str]  # The "host:launch_port" of each node; empty if the node can start no step.
     ranks_per_node: int = 1
+    is_once: bool = False  # The run's command is on its first node only.
 
 
 class StepResult(Struct):

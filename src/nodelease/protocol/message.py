@@ -13,6 +13,7 @@ PROTOCOL_VERSION = 1
 # Which processes of an attempt get the signal of a notice; see agent/supervisor/recipients.py.
 SignalTarget = Literal["auto", "main", "all", "handlers"]
 POOL_VARIABLE = "NODELEASE_WORKER_POOL"  # Its value is the pool's id. It marks a task as a worker.
+KEEP_WARM_VARIABLE = "NODELEASE_KEEP_WARM"  # With it, an idle function worker stays beside other tasks.
 
 
 class Message(Struct, array_like=True, tag=True):

@@ -61,6 +61,7 @@ class NodeDescription(Part, frozen=True):
     gpu_devices: tuple[str, ...] = ()  # As `gpu_variable` names them. Empty: they count from 0.
     version: str = ""  # The agent's release. Before 0.4.0 it is empty.
     gpu_variable: str = "CUDA_VISIBLE_DEVICES"  # It depends on the vendor.
+    feature_level: int = 0  # The agent's `FEATURE_LEVEL`.
 
     def list_gpu_devices(self) -> list[str]:
         return list(self.gpu_devices or map(str, range(self.gpus)))
@@ -109,6 +110,13 @@ class RevokedLog(Part, frozen=True):
     output_error: str
 
 
+class RankUsage(Part, frozen=True):
+    """The values are rounded, up to two digits, so that the reports of many nodes are equal."""
+
+    cpu_time_ms: Count
+    peak_memory_mb: Count  # 0 if it is unknown, or below that of the process that has started the command.
+
+
 class NodeReport(Message):
     epoch: Epoch  # The highest epoch of an applied Grant or Revoke; 0 after a start.
     state: AgentState
@@ -146,6 +154,7 @@ class NodeReport(Message):
     log_bytes: Count | None = (
         None  # The size of that command's log, once the supervisor has reported its end.
     )
+    usage: RankUsage | None = None  # Of that command and the steps that have ended, from the same time on.
 
     def __post_init__(self) -> None:
         if self.kill_reason:
@@ -179,7 +188,7 @@ class RankCommand(Part, frozen=True):
 class Grant(Message):
     """Applied if `boot_id` matches, the node is clean and `epoch` is higher than the node's.
 
-    For the current epoch, a higher `version` only raises `incarnation` and `end_by_s`.
+    For the current epoch, a higher `version` only raises `incarnation` and `end_by_s`, or replaces the end.
     """
 
     epoch: int
@@ -198,6 +207,7 @@ class Grant(Message):
     signal_number: int = 15
     signal_target: Literal["all", "main"] = "all"  # Agents up to 0.5.0 read only this. Its "all" is "auto".
     exact_signal_target: SignalTarget | None = None  # A scheduler up to 0.5.0 sends none.
+    replaces_end: bool = False  # `end_by_s` also applies if it is earlier, as for a maintenance window.
 
     def get_signal_target(self) -> SignalTarget:
         """It also applies to the signal of a Revoke."""
@@ -236,6 +246,7 @@ class ProgramQuery(Part, frozen=True):
     working_directory: str
     search_path: str | None  # The command's PATH, if it has one.
     library_path: str | None = None  # Its LD_LIBRARY_PATH. With None, no shared library is looked up.
+    image_path: str | None = None  # Of the container that `program` launches.
 
 
 class Probe(Message):

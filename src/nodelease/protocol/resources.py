@@ -4,6 +4,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
+from nodelease.protocol.containers import Image
 from nodelease.protocol.durations import MAX_DURATION_S
 from nodelease.protocol.message import Command, SignalTarget
 
@@ -13,6 +14,7 @@ DEFAULT_SIGNAL_NUMBER = 15
 MAX_NODE_COUNT = 1_000_000
 MAX_RANKS_PER_NODE = 1024
 MAX_RESTART_COUNT = 100
+MAX_DEPENDENCY_COUNT = 100
 MAX_LOG_RANK_COUNT = 512  # In one call.
 NodeCount = Annotated[int, Meta(ge=1, le=MAX_NODE_COUNT)]
 Duration = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
@@ -27,6 +29,7 @@ NodeState = Literal["free", "offered", "owned", "draining", "reserved", "quarant
 RunState = Literal[
     "queued", "starting", "running", "succeeded", "failed", "interrupted", "cancelled", "refused"
 ]
+MpiMode = Literal["auto", "required"]
 PilotState = Literal["queued", "starting", "running", "stopping", "ended"]
 RankState = Literal["starting", "running", "exited", "killed", "timed_out", "lost", "not_started"]
 OPEN_RANK_STATES = ("starting", "running")  # Also of a rank that is being killed, until that is proven.
@@ -34,6 +37,14 @@ OPEN_RANK_STATES = ("starting", "running")  # Also of a rank that is being kille
 
 class Spec(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     """A request body. An unknown field is an error."""
+
+
+class Actor(Struct, frozen=True, array_like=True):
+    """Who has made a change."""
+
+    user: str
+    token_id: str
+    source_address: str
 
 
 class Principal(Struct, frozen=True):
@@ -45,6 +56,14 @@ class Principal(Struct, frozen=True):
     # The quota is half of the cluster, or the urgent headroom if that is more.
     has_default_quota: bool = False
     expiry_time: float | None = None  # Of the token. That of the site configuration has none.
+    token_id: str = ""
+    is_login: bool = False  # The token is short-lived, and its user gets the next without an administrator.
+    groups: tuple[str, ...] | None = ()  # The Unix groups. None while the name service has not answered.
+    source_address: str = ""  # The IP address of the client.
+
+    @property
+    def actor(self) -> Actor:
+        return Actor(self.user, self.token_id, self.source_address)
 
 
 class PilotSpec(Spec, frozen=True, kw_only=True):
@@ -59,6 +78,7 @@ class PilotSpec(Spec, frozen=True, kw_only=True):
     signal_number: Annotated[int, Meta(ge=1, le=64)] = DEFAULT_SIGNAL_NUMBER
     notice_s: Duration = DEFAULT_NOTICE_S  # Shortened to the grace of the reclaim.
     signal_target: SignalTarget = "auto"
+    account: str | None = None  # Only in a submission. Default: the user's only account, if any.
 
     @property
     def node_limit(self) -> int:
@@ -80,6 +100,28 @@ class PilotResize(Spec, frozen=True, kw_only=True):
     max_nodes: NodeCount | None = None
 
 
+class UrgentPilotSpec(PilotSpec, frozen=True, kw_only=True):
+    """Starts a pilot by an urgent request. `min_nodes` and the following fields are as in `UrgentSpec`."""
+
+    id: str
+    deadline_s: PositiveDuration
+    grace_s: Duration | None = None
+    sent_cluster_time_s: float | None = None
+
+
+class UrgentResize(Spec, frozen=True, kw_only=True):
+    """Gives the running pilot `name` a total of `nodes` firm nodes by an urgent request."""
+
+    name: str
+    nodes: NodeCount
+    max_nodes: NodeCount | None = None
+    id: str
+    deadline_s: PositiveDuration
+    grace_s: Duration | None = None
+    priority: Priority = 0
+    sent_cluster_time_s: float | None = None
+
+
 class RunSpec(Spec, frozen=True, kw_only=True):
     """What urgent requests and batch jobs have in common."""
 
@@ -92,6 +134,8 @@ class RunSpec(Spec, frozen=True, kw_only=True):
     gpus: ResourceCount = 0  # The least that each node has, as is the next.
     memory_mb: ResourceCount = 0
     same_label: LabelKey | None = None  # All nodes have one value of this label, such as one rack.
+    prefer_label: LabelKey | None = None  # They have as few values as a bounded loss of work allows.
+    account: str | None = None  # Default: the user's only account, if any.
     ranks_per_node: Annotated[int, Meta(ge=1, le=MAX_RANKS_PER_NODE)] = 1
     is_once: bool = False  # `command` runs on the first node only, and starts steps on the others.
     kill_on_failure: bool = False  # The first rank that fails ends the others, as it does in an MPI world.
@@ -100,6 +144,9 @@ class RunSpec(Spec, frozen=True, kw_only=True):
     signal_number: Annotated[int, Meta(ge=1, le=64)] = DEFAULT_SIGNAL_NUMBER
     notice_s: Duration = 0.0
     signal_target: SignalTarget = "auto"
+    is_script: bool = False  # `command` is a translated batch script. The SDK and `.../script` set it.
+    container: Image | None = None  # Each rank starts through the site's `[container] command`.
+    mpi: MpiMode = "auto"  # With "required", a rank that exits outside the MPI world fails the run.
 
 
 class UrgentSpec(RunSpec, frozen=True, kw_only=True):
@@ -114,7 +161,12 @@ class UrgentSpec(RunSpec, frozen=True, kw_only=True):
 
 
 class JobSpec(RunSpec, frozen=True, kw_only=True):
-    pass
+    is_preemptible: bool = False  # It yields to an urgent request, with its notice, and is queued again.
+    # Each is "job:ID" or "urgent:ID". The job enters the queue when all have succeeded, and fails otherwise.
+    # With the prefix "any:" each end of that run suffices, and with "notok:" each but a success.
+    after: Annotated[tuple[str, ...], Meta(max_length=MAX_DEPENDENCY_COUNT)] = ()
+    # Such as "1-20" or "1-20%4": the jobs ID_1 to ID_20, of which at most 4 are queued or running at a time.
+    array: Annotated[str, Meta(max_length=10_000)] | None = None
 
 
 class ReservationSpec(Spec, frozen=True, kw_only=True):
@@ -132,6 +184,10 @@ class ReservationSpec(Spec, frozen=True, kw_only=True):
 
 class Extension(Spec, frozen=True, kw_only=True):
     walltime_s: PositiveDuration  # The new total, counted from the start.
+
+
+class UrgentRelease(Spec, frozen=True, kw_only=True):
+    nodes: Annotated[list[str], Meta(min_length=1)] | None = None  # Default: all, which ends the request.
 
 
 class NodeSelection(Spec, frozen=True, kw_only=True):
@@ -154,6 +210,7 @@ class LogChunk(Struct):
 class ClockReading(Struct):
     cluster_time_s: float
     clock_id: int = 0  # Changes after an outage whose duration could not be verified.
+    has_script_bridge: bool = True  # Slurm runs the script of an urgent request. Otherwise nodelease does.
 
 
 class LeaderAddress(Struct):
@@ -171,6 +228,9 @@ class Rank(Struct):
     step_count: int = 0  # Of the steps that ran on the node at its agent's latest heartbeat.
     reason: str | None = None  # Names the processes that were killed.
     quarantine_reason: str | None = None  # Of its node, while `state` is only the last that is known.
+    # Once they have ended, of the node's ranks and steps: user plus system time, and the largest process.
+    cpu_time_s: float | None = None
+    peak_memory_mb: float | None = None
 
 
 class Run(Struct, kw_only=True):
@@ -191,10 +251,12 @@ class Run(Struct, kw_only=True):
     ranks_per_node: int = 1
     is_once: bool = False
     restart_count: int = 0
+    account: str | None = None
     is_replay: bool = False  # In the answer to a submission: an earlier call with this id has caused it.
     # It has exited with 0 after a warning that reached other processes than its main ones. In JSON, `state`
     # is then "failed", because clients up to 0.5.0 reject an unknown state.
     is_interrupted: bool = False
+    slurm_job_id: int | None = None  # The SLURM_JOB_ID of a batch script that nodelease runs itself.
 
     def __post_init__(self) -> None:
         if self.is_interrupted:
@@ -213,6 +275,8 @@ class UrgentRequest(Run, kw_only=True):
     start_after_s: float = 0.0  # From `submit_time`.
     labels: dict[str, str] = {}
     batch_job_id: str | None = None
+    pilot: str | None = None  # The pilot that gets its nodes. It then has no ranks.
+    preempted_jobs: list[str] = []  # Their ids.
 
 
 class UrgentEstimate(Struct):
@@ -224,12 +288,18 @@ class UrgentEstimate(Struct):
     estimated_waste_slot_s: float
     reclaimed_node_counts: dict[str, int]
     reason: str | None
+    preempted_jobs: list[str] = []
 
 
 class Job(Run, kw_only=True):
     priority: int
     planned_start_time: float | None
     reserved_nodes: list[str]
+    is_preemptible: bool = False
+    preemption_count: int = 0  # A part of `restart_count`.
+    after: tuple[str, ...] = ()
+    array: str | None = None  # An array has no nodes, and ends with the last of its jobs.
+    array_counts: dict[str, int] = {}  # Its jobs, by state.
 
 
 class Pilot(Struct, kw_only=True):
@@ -251,10 +321,12 @@ class Pilot(Struct, kw_only=True):
     end_time: float | None
     reason: str | None
     wait_reason: str | None = None  # Why its queued tasks do not run.
+    account: str | None = None
     # Only a worker's own system knows its completed and its lost work. If one of these two is not 0, then
     # `completed_slot_s` or `killed_slot_s`, respectively, is a lower bound.
     worker_slot_s: float = 0.0  # The run time of the workers that have ended.
     killed_worker_count: int = 0  # Those that were reclaimed or lost.
+    urgent_node_count: int = 0  # Of `node_count`, the firm nodes of an urgent start or resize.
 
 
 class Node(Struct):
@@ -302,6 +374,17 @@ class Work(Struct, frozen=True, order=True):
     killed_worker_count: int = 0
 
 
+class Charge(Struct, frozen=True, array_like=True):
+    """What a pilot, a request or a job has cost."""
+
+    account: str | None
+    duration_s: float  # From its first grant.
+    node_s: float
+    charged_node_s: float  # With the factor for urgent time, and without the next.
+    credited_node_s: float  # For work that a reclaim, a preemption or a lost node has killed.
+    batch_job_id: str | None = None
+
+
 class Event(Struct):
     sequence: int
     time: float
@@ -315,6 +398,10 @@ class Event(Struct):
     # By node: how long before `time` its notice period had ended, or its grant had expired in an outage.
     overdue_s: dict[str, float] = {}
     notice_s: float = 0.0  # The longest notice period that this end of ownership begins.
+    actor: str | None = None  # The user whose call has caused it.
+    token_id: str | None = None  # Only the actor, viewers and administrators see this and the next.
+    source_address: str | None = None
+    charge: Charge | None = None  # In the last event of an allocation.
 
 
 class Status(Struct, kw_only=True):
@@ -351,6 +438,7 @@ class Overview(Struct):
     endpoints: list[str] = []  # Of the replicas, the leader's first.
     principal: Principal | None = None  # The caller.
     leaving_node_counts: dict[str, int] = {}  # By owner: its nodes that have another state than "owned".
+    rejections: list[Event] = []  # The latest `rejected` events, newest first. They have created no request.
 
 
 class ErrorBody(Struct, omit_defaults=True):

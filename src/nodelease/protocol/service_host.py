@@ -6,6 +6,10 @@ The first and the last message of a pilot process are here too, so that agents n
 from nodelease.protocol.limits import ShortText
 from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, Message, Part
 
+# With it, a pilot's process completes its imports, and then reads one packet from its standard input: its
+# further arguments as JSON, with its new standard input and its log as descriptors.
+SPARE_OPTION = "--spare"
+
 
 class PilotProcess(Part, frozen=True):
     name: str
@@ -30,6 +34,7 @@ class ServiceHello(Message):
 
     boot_id: ShortText
     witness: ClockWitness | None = None
+    feature_level: int = 0  # The host's `FEATURE_LEVEL`.
 
 
 class RunPilots(Message):

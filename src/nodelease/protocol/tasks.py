@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from nodelease.protocol.containers import Image
 from nodelease.protocol.inheritance import Inheritance
 from nodelease.protocol.resources import PositiveDuration, Priority, Spec
 
@@ -55,6 +56,8 @@ class TaskSpec(Spec, frozen=True, kw_only=True):
     name: Annotated[str, Meta(max_length=MAX_NAME_LENGTH)] | None = None  # For listings; not unique.
     # Set by a resubmission: the (first, last) ranges of the ids that these tasks had when first submitted.
     original_ids: tuple[tuple[Count, Count], ...] = ()
+    preempt: bool = False  # Without a free slot, it requeues running tasks of a lower `priority`.
+    container: Image | None = None  # It starts through the site's `[container] command`.
 
 
 class Submission(Spec, frozen=True, kw_only=True):
@@ -156,7 +159,7 @@ class Attempt(Struct):
     attempt: int
     node: str
     epoch: int
-    outcome: str  # "running", "not_started" (through a fault of the node) or an `OutcomeKind`.
+    outcome: str  # "running", "not_started" (through a fault of the node), "preempted" or an `OutcomeKind`.
     exit_code: int | None
     duration_s: float | None
     start_time: float | None = None

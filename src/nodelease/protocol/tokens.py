@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 
 from nodelease.protocol.resources import NodeCount, PositiveDuration, Role, Spec
 
+LOGIN_PATH = "/v1/login"
 TOKEN_PREFIX = "tokens/"  # Of the store's keys, which end with the digest.
 REVOCATION_DIRECTORY_NAME = ".revoked-tokens-v1"  # In `output_directory`: a `TokenRecord` by digest.
 TOKEN_ID_LENGTH = 16  # A token's id is this prefix of its digest.
@@ -30,6 +31,7 @@ class Token(Struct, frozen=True, kw_only=True):
     create_time: float
     has_default_quota: bool = False  # See `Principal`.
     lifetime_s: float | None = None  # Absent in a record, or a server's answer, from before 0.4.0.
+    is_login: bool = False  # From `nodelease login`. Its record is deleted after its expiry.
 
     @property
     def expiry_time(self) -> float | None:

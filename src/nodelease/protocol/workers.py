@@ -16,6 +16,8 @@ from nodelease.protocol.tasks import Count
 REPORT_INTERVAL_S = 0.5
 REPORT_TIMEOUT_S = 5.0  # Without a report for this long, a program's costs and its say on offers lapse.
 
+SUCCESS_REASON = "its workers have succeeded"  # Of a pilot that `until_success` has ended.
+
 Slots = Annotated[int, Meta(ge=1, le=2**20)]
 PoolId = Annotated[str, Meta(pattern="^[A-Za-z0-9_-]{1,64}$")]
 Version = tuple[int, int]  # (the pilot's incarnation, a counter)
@@ -35,6 +37,9 @@ class WorkerPoolSpec(Spec, frozen=True, kw_only=True):
     lease_s: Annotated[float, Meta(ge=REPORT_TIMEOUT_S, le=MAX_DURATION_S)] | None = None
     answers_offers: bool = False
     inheritance: Inheritance | None = None
+    # A worker that exits with 0 is not replaced, and no further node gets one. The pilot ends after the last.
+    until_success: bool = False
+    first_task_id: int = 0  # Set by the pilot. No worker of this pool has a lower id.
 
 
 class WorkerPoolSelection(Spec, frozen=True, kw_only=True):

@@ -2,13 +2,15 @@
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 from nodelease.config import SiteConfig
+from nodelease.protocol.accounts import AccountSpec
 from nodelease.protocol.allocation import Accept, PilotHello, PilotToScheduler, Propose, Release, Renew
 from nodelease.protocol.errors import ForbiddenError, NotFoundError
 from nodelease.protocol.identifiers import OwnerKind
+from nodelease.protocol.maintenance import MaintenanceSpec
 from nodelease.protocol.message import LeaderAnnouncement, Message
 from nodelease.protocol.node import AgentHello, NodeReport, Probe, ProgramAnswer
 from nodelease.protocol.pool import PoolReport
@@ -21,10 +23,14 @@ from nodelease.protocol.resources import (
     Reservation,
     ReservationSpec,
     UrgentEstimate,
+    UrgentPilotSpec,
+    UrgentResize,
     UrgentSpec,
 )
 from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
-from nodelease.scheduler import drains, handoff, isolation, nodes, program_checks
+from nodelease.scheduler import drains, handoff, isolation, maintenance, nodes, program_checks
+from nodelease.scheduler.accounting import budgets, meters
+from nodelease.scheduler.accounting.state import Account
 from nodelease.scheduler.agents.messages import AgentMessage, SetTerms
 from nodelease.scheduler.batch_pool import pool, transfers
 from nodelease.scheduler.entities import Node, Pilot, ProgramCheck, Run, Seal, ServiceHost
@@ -34,7 +40,6 @@ from nodelease.scheduler.outbox import Outbox, PeerRole
 from nodelease.scheduler.owners import (
     incarnations,
     limits,
-    log_syncs,
     offers,
     pilot_deletion,
     pilots,
@@ -44,12 +49,14 @@ from nodelease.scheduler.owners import (
     run_history,
     runs,
     submissions,
+    urgent_pilots,
 )
+from nodelease.scheduler.owners.resizes import update_resizes
 from nodelease.scheduler.ownership.invariants import check_invariants
 from nodelease.scheduler.ownership.notices import recover_notices
 from nodelease.scheduler.planner import Planner
 from nodelease.scheduler.planning.results import Scope
-from nodelease.scheduler.records import Record
+from nodelease.scheduler.records import MaintenanceRecord, Record
 from nodelease.scheduler.terms import build_unsent_terms
 from nodelease.scheduler.views import LedgerView
 
@@ -101,9 +108,12 @@ class Scheduler:
         is_restored = nodes.record_restore(ledger)
         self._planner = Planner(ledger)
         self._rejection_times_s: dict[str, deque[float]] = defaultdict(deque)  # Of the events, by user.
+        maintenance.recover_maintenance(ledger)
         pilots.recover_pilots(ledger)
         check_invariants(ledger)
         runs.recover_runs(ledger)
+        budgets.index_members(ledger)
+        meters.recover_meters(ledger)
         if is_restored:
             run_ends.end_restored_demands(ledger)
         for run in ledger.open_runs.values():
@@ -118,6 +128,8 @@ class Scheduler:
         for run in ledger.open_runs.values():
             transfers.set_transfer_timer(ledger, run)
         nodes.end_restored_grants(ledger)
+        running_pilots = ledger.running_pilots.values()
+        ledger.timers.set("resizes", ledger.recovery_time_s, lambda: update_resizes(ledger, running_pilots))
         self.record_greeting(now_s)
         ledger.replan_cause = "the leader has changed"
 
@@ -136,12 +148,17 @@ class Scheduler:
 
     def run_step(self, now_s: float) -> Output:
         ledger = self._set_time(now_s)
+        ledger.record_calls()
         ledger.timers.fire_due_timers(ledger.now_s)
         for run in ledger.outbox.restarted_runs:
             program_checks.start_run_check(ledger, run)
         handoff.detect_silent_nodes(ledger)
+        update_resizes(ledger, ledger.outbox.pilots)
         self._planner.run_due_plan()
+        urgent_pilots.conclude_requests(ledger)
         handoff.set_handoff_timer(ledger)
+        ledger.record_revocations()
+        meters.update_meters(ledger)
         outbox = ledger.outbox
         outbox.terms += build_unsent_terms(ledger, outbox.nodes)
         for pilot in outbox.pilots:
@@ -150,7 +167,6 @@ class Scheduler:
         for name in outbox.service_hosts:
             if host := ledger.service_hosts.get(name):
                 ledger.send("service", name, incarnations.build_run_pilots(ledger, host))
-        ledger.record_revocations()
         ledger.outbox, ledger.step = Outbox(), ledger.step + 1
         ledger.postponed_scopes = ledger.stale_scopes.copy()
         return Output(
@@ -172,13 +188,18 @@ class Scheduler:
         nodes.connect_agent(self._set_time(now_s), name, hello)
 
     def handle_agent_messages(
-        self, names: Iterable[str], message: AgentMessage, now_s: float, expired_epoch: int = 0
+        self,
+        names: Iterable[str],
+        message: AgentMessage,
+        now_s: float,
+        expired_epoch: int = 0,
+        variants: Mapping[str, NodeReport] = {},
     ) -> None:
         """The arguments are those of a `SetReport` of this term."""
         ledger = self._set_time(now_s)
         senders = list(map(ledger.nodes.__getitem__, names))
         if isinstance(message, NodeReport):
-            nodes.apply_report(ledger, senders, message, expired_epoch)
+            nodes.apply_report(ledger, senders, message, expired_epoch, variants)
             if ledger.availability.dirty_count > MAX_DIRTY_NODE_COUNT:
                 ledger.availability.refresh()
         elif isinstance(message, ProgramAnswer):
@@ -224,6 +245,8 @@ class Scheduler:
             case Renew():
                 pilots.apply_renewal(ledger, pilot, message)
                 pilot_deletion.advance_seal(ledger, pilot, message)
+                if awaited_nodes := urgent_pilots.confirm_start(ledger, pilot, message):
+                    isolation.probe_reachability(ledger, awaited_nodes, is_conditional=True)
             case Release(reason="faulty"):
                 drains.apply_faulty_release(ledger, pilot, message)
             case Release(reason="unreachable"):
@@ -280,11 +303,10 @@ class Scheduler:
         run = submissions.create_urgent_run(ledger, spec, principal.user, clock_id, secret)
         if duplicate := run_history.find_duplicate(ledger, run):
             return duplicate
-        try:
-            limits.check_urgent_limits(ledger, spec, principal)
-        except ForbiddenError as error:
-            self._record_rejection(run, error)
-            raise
+        self._check_urgent_limits(run, spec, principal)
+        run.record.account = budgets.select_account(ledger, spec.account, principal)
+        if self._refuse_without_budget(run):
+            return run
         submissions.add_run(ledger, run)
         if check_program and run.record.urgent:
             run.record.urgent.checks_program = True
@@ -292,6 +314,54 @@ class Scheduler:
             if run.program_check:
                 run.program_check.is_first_call_waiting = True
         transfers.set_transfer_timer(ledger, run)
+        return self._plan_request(run)
+
+    def request_pilot_nodes(
+        self,
+        body: UrgentPilotSpec | UrgentResize,
+        principal: Principal,
+        secret: bytes,
+        now_s: float,
+        clock_id: int | None = None,
+    ) -> Run:
+        """Start or resize a pilot by an urgent request. The pilot of a resize belongs to `principal`."""
+        ledger, user = self._set_time(now_s), principal.user
+        if isinstance(body, UrgentResize):
+            self.get_pilot(body.name)
+        run = urgent_pilots.create_request(ledger, body, user, clock_id)
+        if same := run_history.find_duplicate(ledger, run) or urgent_pilots.find_same_start(
+            ledger, body, user
+        ):
+            return same
+        spec = urgent_pilots.create_request_spec(ledger, body)
+        if added_count := urgent_pilots.count_added_nodes(ledger, body):
+            self._check_urgent_limits(run, spec, principal, added_count)
+        if isinstance(body, UrgentResize):
+            run.record.account = ledger.pilots[body.name].record.account
+        else:
+            run.record.account = budgets.select_account(ledger, body.account, principal)
+        if added_count and self._refuse_without_budget(run):
+            return run
+        urgent_pilots.add_request(ledger, run, body, secret, is_admin=principal.role == "admin")
+        return self._plan_request(run)
+
+    def _check_urgent_limits(
+        self, run: Run, spec: UrgentSpec, principal: Principal, added_count: int = 0
+    ) -> None:
+        try:
+            limits.check_urgent_limits(self.ledger, spec, principal, added_count)
+        except ForbiddenError as error:
+            self._record_rejection(run, error)
+            raise
+
+    def _refuse_without_budget(self, run: Run) -> bool:
+        if reason := budgets.explain_exhaustion(self.ledger, run.record.account):
+            submissions.add_run(self.ledger, run)
+            run_ends.end_run(self.ledger, run, "refused", reason)
+        return reason is not None
+
+    def _plan_request(self, run: Run) -> Run:
+        ledger = self.ledger
         ledger.request_stream.record_request(ledger.now_s)
         if (stream_end_s := ledger.request_stream.end_time_s) > ledger.now_s:
             ledger.timers.set("request_stream", stream_end_s, ledger.request_queue_plan)
@@ -316,10 +386,18 @@ class Scheduler:
         return refusals.estimate_request(ledger, submissions.create_urgent_run(ledger, spec, user))
 
     def submit_job(
-        self, spec: JobSpec, user: str, now_s: float, *, is_admin: bool = False, secret: bytes = b""
+        self,
+        spec: JobSpec,
+        user: str,
+        now_s: float,
+        *,
+        is_admin: bool = False,
+        secret: bytes = b"",
+        groups: tuple[str, ...] | None = (),
     ) -> Run:
-        """`is_admin` lifts the limits for users, here and for pilots."""
-        return submissions.submit_job(self._set_time(now_s), spec, user, secret, is_admin=is_admin)
+        """`is_admin` lifts the limits for users, here and for pilots. `groups` are as in `Principal`."""
+        principal = Principal(user, "admin" if is_admin else "user", groups=groups)
+        return submissions.submit_job(self._set_time(now_s), spec, principal, secret)
 
     def extend_run(
         self,
@@ -340,12 +418,26 @@ class Scheduler:
     def cancel_run(self, run: Run, now_s: float) -> None:
         ledger = self._set_time(now_s)
         run_ends.kill_lost_ranks(ledger, run)
-        log_syncs.end_log_wait(ledger, run)
+        run_ends.end_log_wait(ledger, run)
         if run.owner in ledger.open_runs and run.transfer and run.transfer.nodes:
             run.transfer.is_cancelled = True  # It ends when the bridge has ended its job.
             ledger.mark_run(run)
+        elif run.pilot and run.record.nodes:
+            urgent_pilots.release_nodes(ledger, run, run.pilot, list(run.nodes.values()))
         elif run.owner in ledger.open_runs:
             run_ends.end_run(ledger, run, "cancelled", "released" if run.record.urgent else "cancelled")
+        urgent_pilots.conclude_requests(ledger)
+
+    def release_nodes(self, run: Run, names: list[str], now_s: float) -> None:
+        """Give back those of the nodes `names` that the granted request still has."""
+        ledger = self._set_time(now_s)
+        released_nodes = run_ends.find_released_nodes(ledger, run, names)
+        if run.pilot:
+            urgent_pilots.release_nodes(ledger, run, run.pilot, released_nodes)
+        elif run.ranks and run.ranks.keys() <= set(names):
+            self.cancel_run(run, now_s)
+        elif released_nodes:
+            run_ends.release_ranks(ledger, run, released_nodes)
 
     def submit_pilot(
         self,
@@ -356,9 +448,18 @@ class Scheduler:
         *,
         is_admin: bool = False,
         call_id: str = "",
+        groups: tuple[str, ...] | None = (),
     ) -> Pilot:
         """`secret` is 16 to 64 random bytes."""
-        return pilots.submit_pilot(self._set_time(now_s), spec, user, secret, call_id, is_admin=is_admin)
+        ledger, principal = (
+            self._set_time(now_s),
+            Principal(user, "admin" if is_admin else "user", groups=groups),
+        )
+
+        def select_account() -> str:
+            return budgets.require_budget(ledger, budgets.select_account(ledger, spec.account, principal))
+
+        return pilots.submit_pilot(ledger, spec, user, secret, call_id, select_account, is_admin=is_admin)
 
     def open_pilot(self, pilot: Pilot, now_s: float) -> None:
         pilots.open_pilot(self._set_time(now_s), pilot)
@@ -381,6 +482,21 @@ class Scheduler:
 
     def delete_reservation(self, name: str, now_s: float) -> None:
         reservations.delete_reservation(self._set_time(now_s), name)
+
+    def set_account(self, spec: AccountSpec, now_s: float) -> Account:
+        return budgets.set_account(self._set_time(now_s), spec)
+
+    def delete_account(self, name: str, now_s: float) -> Account:
+        return budgets.delete_account(self._set_time(now_s), name)
+
+    def create_maintenance(
+        self, spec: MaintenanceSpec, unix_offset_s: float, now_s: float
+    ) -> MaintenanceRecord:
+        """Raise `RefusedError` if it would break a promise."""
+        return maintenance.create_maintenance(self._set_time(now_s), spec, unix_offset_s)
+
+    def delete_maintenance(self, name: str, now_s: float) -> MaintenanceRecord:
+        return maintenance.delete_maintenance(self._set_time(now_s), name)
 
     def drain_nodes(self, selection: NodeSelection, now_s: float) -> list[Node]:
         return drains.drain_nodes(self._set_time(now_s), selection)

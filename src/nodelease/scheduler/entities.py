@@ -2,8 +2,9 @@
 
 import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
+from typing import Any
 
 from nodelease.protocol.allocation import NodeCost, OfferKind
 from nodelease.protocol.identifiers import format_owner
@@ -17,7 +18,9 @@ from nodelease.scheduler.ownership.states import (
     Loan,
     OwnershipState,
     Quarantine,
+    strip_epoch,
 )
+from nodelease.scheduler.planning.constraints import Window
 from nodelease.scheduler.records import PilotRecord, RunRecord, TransferRecord
 
 
@@ -51,6 +54,7 @@ class Node:
     expected_empty_time_s: float = -math.inf  # The agent's prediction while processes exit.
     leave_time_s: float = math.inf  # When a holder's agent kills every process.
     cost: NodeCost | None = None  # From its pilot.
+    windows: tuple[Window, ...] = ()  # Of its maintenance, by their starts.
 
     @property
     def owner(self) -> str | None:
@@ -59,6 +63,16 @@ class Node:
     @property
     def end_time_s(self) -> float:
         return self.state.end_time_s
+
+    @property
+    def maintenance_time_s(self) -> float:
+        """The start of its present or next maintenance window."""
+        return self.windows[0].start_time_s if self.windows else math.inf
+
+    @property
+    def end_limit_s(self) -> float:
+        """The latest end of a grant."""
+        return min(self.leave_time_s, self.maintenance_time_s)
 
     @property
     def loan(self) -> Loan | None:
@@ -83,6 +97,16 @@ def split_nodes(nodes: list[Node], get_key: Callable[[Node], object]) -> list[li
     return [nodes] if len(nodes) == 1 else [list(group) for _, group in itertools.groupby(nodes, get_key)]
 
 
+def split_by_terms(nodes: Collection[Node], *columns: Iterable[Any]) -> Iterator[tuple[Any, list[Node]]]:
+    """Yield the sequences of consecutive nodes with an equal `strip_epoch` and equal items in `columns`.
+
+    Each follows the tuple of those values.
+    """
+    unread_nodes, states = iter(nodes), [strip_epoch(node.state) for node in nodes]
+    for key, keys in itertools.groupby(zip(states, *columns, strict=True)):
+        yield key, list(itertools.islice(unread_nodes, len(list(keys))))
+
+
 @dataclass
 class Seal:
     """A request to a pilot's process to add no task, so that the task counts that it reports are exact."""
@@ -100,6 +124,7 @@ class Pilot:
     owner: str = field(init=False)
     nodes: dict[str, Node] = field(default_factory=dict)
     loaned_nodes: dict[str, Node] = field(default_factory=dict)  # A part of `nodes`.
+    requests: dict[str, "Run"] = field(default_factory=dict)  # By owner: a granted one, and a pending one.
     preferred_nodes: dict[Node, None] = field(default_factory=dict)  # Their `preferred_pilot` is this one.
     endpoint: str | None = None  # Set while its current incarnation is connected.
     renewed_time_s: float = -math.inf
@@ -107,6 +132,8 @@ class Pilot:
     opened_time_s: float = -math.inf
     seal: Seal | None = None  # Until its process has confirmed it.
     has_unknown_costs: bool = False  # It has nodes of an earlier term, and has sent this leader no cost.
+    # By node, the grants that a resize or a release has ended. A failover credits their tasks.
+    surrendered_epochs: dict[str, int] = field(default_factory=dict)
     # Its demand:
     desired_node_count: int = 0
     required_sizes: frozenset[NodeSize] = frozenset()
@@ -141,6 +168,23 @@ class Pilot:
         return len(self.nodes) - len(self.loaned_nodes)
 
     @property
+    def urgent_node_count(self) -> int:
+        """A part of `regular_node_count`."""
+        return sum(len(run.nodes) for run in self.requests.values()) if self.requests else 0
+
+    @property
+    def min_reclaimable_count(self) -> int:
+        """The part of `min_nodes` that its urgent nodes do not cover."""
+        return max(0, self.record.spec.min_nodes - self.urgent_node_count)
+
+    def find_unanswered_request(self, now_s: float) -> "Run | None":
+        for run in self.requests.values():
+            is_started = run.record.urgent is not None and "started" in run.record.urgent.timeline
+            if run.record.state == "starting" or (not is_started and now_s < run.deadline_time_s):
+                return run
+        return None
+
+    @property
     def work(self) -> Work:
         return Work(*(getattr(self.record, name) for name in Work.__struct_fields__))
 
@@ -152,13 +196,31 @@ class Run:
     nodes: dict[str, Node] = field(default_factory=dict)
     ranks: dict[str, int] = field(default_factory=dict)  # Of each node whose command has not ended.
     stopping_ranks: dict[str, int] = field(default_factory=dict)  # Fenced, and not yet proven ended.
-    syncing_ranks: dict[str, int] = field(default_factory=dict)  # Stopped ranks whose logs are awaited.
     unconfirmed_names: set[str] = field(default_factory=set)  # Of the nodes that lack the latest extension.
     starting_rank_count: int = 0
     start_delay_s: float = 0.0  # The longest that is reported, until it has moved the end time.
     node_list: str = ""
     probe_time_s: float | None = None  # When its refusal began to wait for the nodes that it counts.
     program_check: "ProgramCheck | None" = None  # Of its latest time as a demand.
+    dependents: "dict[Run, None]" = field(default_factory=dict, repr=False)  # They wait for its success.
+    elements: "dict[Run, None]" = field(default_factory=dict, repr=False)  # An array's unfinished jobs.
+    array: "Run | None" = None  # Whose `elements` has it.
+    pilot: Pilot | None = None  # While it is open, that of its `PilotRequest`, which owns `nodes`.
+
+    @property
+    def missing_node_count(self) -> int:
+        """The nodes that it needs as a demand."""
+        return max(0, self.record.spec.nodes - self.kept_node_count)
+
+    @property
+    def kept_node_count(self) -> int:
+        """The firm nodes of its pilot that count toward its `nodes`."""
+        if (pilot := self.pilot) is None or (urgent := self.record.urgent) is None or urgent.pilot is None:
+            return 0
+        names = urgent.pilot.lost_nodes
+        return pilot.urgent_node_count - sum(
+            name in run.nodes for run in pilot.requests.values() for name in names
+        )
 
     @property
     def deadline_time_s(self) -> float:
@@ -172,6 +234,10 @@ class Run:
     def demand_time_s(self) -> float:
         """The time of its submission, or of its latest restart."""
         return self.record.submit_time_s if self.record.restart_time_s is None else self.record.restart_time_s
+
+    @property
+    def syncing_ranks(self) -> dict[str, int]:
+        return self.record.syncing_ranks
 
     @property
     def transfer(self) -> TransferRecord | None:

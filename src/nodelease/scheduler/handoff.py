@@ -12,7 +12,7 @@ from collections.abc import Collection
 from operator import attrgetter
 
 from nodelease.protocol.allocation import Propose
-from nodelease.protocol.host_lists import get_sort_key
+from nodelease.protocol.host_lists import sort_names
 from nodelease.scheduler import isolation
 from nodelease.scheduler.entities import Node, Pilot, Run, split_nodes
 from nodelease.scheduler.handoff_state import Handoff
@@ -20,6 +20,7 @@ from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.pilots import start_pilot
 from nodelease.scheduler.owners.refusals import refuse_request, refuse_requests
 from nodelease.scheduler.owners.runs import commit_transfer, start_run
+from nodelease.scheduler.owners.urgent_pilots import commit_request
 from nodelease.scheduler.ownership.states import Clean, Fenced, Owned, Reclaiming
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.results import Plan, Scope
@@ -50,11 +51,11 @@ def recover_handoffs(ledger: Ledger) -> None:
         has_victims = bool(run and run.record.urgent and run.record.urgent.reclaimed_node_counts)
         for node in list(handoff.nodes.values()) if demand_id in ledger.owners else ():
             if isinstance(node.state, Owned) or (check and not has_victims):  # The next plan asks again.
-                handoff.remove_node(node)
+                handoff.remove_nodes([node])
                 continue
             ledger.set_quarantine(node, None)
             handoff.unconfirmed_nodes.add(node)
-            handoff.await_report(node, ledger.step, ledger.now_s)
+            handoff.await_reports([node], ledger.step, ledger.now_s)
 
 
 def apply_answers(ledger: Ledger, nodes: list[Node], progressing_nodes: Collection[Node] = ()) -> None:
@@ -86,23 +87,27 @@ def _record_answers(ledger: Ledger, handoff: Handoff, nodes: list[Node]) -> bool
     """Return whether one of them confirms its node."""
     able_nodes = nodes
     if check := handoff.program_check:
-        able_nodes = [node for node in nodes if handoff.is_able(node)]
-        for node in nodes:
-            if node not in check.question_times_s:  # An earlier leader has added it.
-                ledger.send_probe(node, check)
+        able_nodes = [node for node in nodes if node in check.able_nodes]
+        # An earlier leader has added these. Each gets the timeout of a first answer for its lookup.
+        if unasked_nodes := [node for node in nodes if node not in check.question_times_s]:
+            ledger.send_probes(unasked_nodes, check)
+            handoff.new_nodes.update(handoff.unconfirmed_nodes.intersection(unasked_nodes))
+            handoff.progress_time_s = ledger.now_s
     if confirmed_nodes := [node for node in able_nodes if node in handoff.unconfirmed_nodes]:
         if confirmed_nodes[-1] in handoff.new_nodes and handoff.program_check is None:
-            ledger.round_trips_s.append(ledger.now_s - confirmed_nodes[-1].question_time_s)
+            ledger.liveness.round_trips_s.append(ledger.now_s - confirmed_nodes[-1].question_time_s)
         handoff.unconfirmed_nodes.difference_update(confirmed_nodes)
         handoff.new_nodes.difference_update(confirmed_nodes)
         for node in confirmed_nodes if handoff.overdue_times_s else ():
             handoff.overdue_times_s.pop(node, None)
+            node.test_time_s = -math.inf  # The answer is newer evidence than the test of an overdue node.
     awaited_count, ready_count = len(handoff.awaited), len(handoff.ready)
     for node in nodes:
         if (
             node.report is not None
             and node.report.epoch >= node.state.epoch
             and node not in handoff.new_nodes
+            and (handoff.is_able(node) or node in handoff.unconfirmed_nodes)
         ):
             handoff.awaited.pop(node.name, None)
     handoff.ready |= {node.name: node for node in able_nodes if type(node.state) is Clean}
@@ -171,8 +176,8 @@ def set_handoff_timer(ledger: Ledger) -> None:
     time_s, set_time_s = min(times_s, default=math.inf), ledger.now_s
 
     def record_delay() -> None:
-        if time_s > max(set_time_s, ledger.backlog_end_time_s):
-            ledger.backlog_end_time_s = 2 * ledger.now_s - time_s
+        if time_s > max(set_time_s, ledger.liveness.backlog_end_time_s):
+            ledger.liveness.backlog_end_time_s = 2 * ledger.now_s - time_s
 
     if time_s < math.inf:
         ledger.timers.set("handoffs", time_s, record_delay)
@@ -198,8 +203,8 @@ def _compute_stall_time(ledger: Ledger, handoff: Handoff) -> float:
     else:
         time_s = handoff.progress_time_s + handoff.stall_timeout_s
     max_delay_s = (handoff.cutoff_time_s - handoff.report_request_time_s) / 4
-    delay_s = min(2 * statistics.median(ledger.round_trips_s), max_delay_s)
-    return max(time_s, handoff.report_request_time_s + delay_s, ledger.backlog_end_time_s)
+    delay_s = min(2 * statistics.median(ledger.liveness.round_trips_s), max_delay_s)
+    return max(time_s, handoff.report_request_time_s + delay_s, ledger.liveness.backlog_end_time_s)
 
 
 def _compute_answer_timeout(ledger: Ledger, handoff: Handoff) -> float:
@@ -243,12 +248,22 @@ def _list_unproven_nodes(ledger: Ledger, handoff: Handoff) -> list[Node]:
     ]
 
 
+def _list_outdated_nodes(ledger: Ledger, handoff: Handoff, nodes: Collection[Node]) -> list[Node]:
+    """Return the clean nodes that must look up the program again, because a mount can have failed since."""
+    age_s = max(ANSWER_TIMEOUT_FRACTION * handoff.stall_timeout_s, 4 * handoff.message_duration_s)
+    if handoff.program_check is None or handoff.opened_time_s >= (time_s := ledger.now_s - age_s):
+        return []
+    times_s = handoff.program_check.question_times_s
+    return [node for node in nodes if times_s.get(node, time_s) < time_s and node.is_clean]
+
+
 def _probe_nodes(ledger: Ledger, handoff: Handoff, nodes: list[Node]) -> None:
+    if (check := handoff.program_check) is not None:
+        check.able_nodes.difference_update(_list_outdated_nodes(ledger, handoff, nodes))
+    handoff.await_reports(nodes, ledger.step, ledger.now_s)
+    ledger.send_probes(nodes)
+    ledger.send_probes([node for node in nodes if not handoff.is_able(node)], handoff.program_check)
     for node in nodes:
-        handoff.await_report(node, ledger.step, ledger.now_s)
-        ledger.send_probe(node)
-        if not handoff.is_able(node):
-            ledger.send_probe(node, handoff.program_check)
         if not node.is_clean:  # The release of its memory can occupy every core, and delay even TCP.
             del handoff.untested_nodes[node.name]
 
@@ -295,7 +310,7 @@ def apply_proposal(ledger: Ledger, pilot: Pilot, proposal: Propose) -> None:
         if (
             assignment is not None
             and isinstance(replacement.state, Owned)
-            and (replacement.demand_id, replacement.loan) == (None, None)
+            and (replacement.demand_id, replacement.loan, replacement.state.request) == (None, None, None)
             and replacement.is_usable
             and assignment.partition[kinds[node]] == assignment.partition[kinds[replacement]]
         ):
@@ -345,7 +360,11 @@ def reclaim_confirmed_victims(ledger: Ledger) -> bool:
     ]
     for handoff, assignment in handoffs:
         has_late_signal = any(
-            (pilot := ledger.get_pilot_of(node)) and 0 < time_s - ledger.now_s < pilot.record.spec.notice_s
+            node.owner in ledger.preemptible_jobs
+            or (
+                (pilot := ledger.get_pilot_of(node))
+                and 0 < time_s - ledger.now_s < pilot.record.spec.notice_s
+            )
             for node, time_s in handoff.deferred_victims.items()
         )
         if (
@@ -374,6 +393,7 @@ def _reprobe_nodes(ledger: Ledger, handoff: Handoff, demand: Demand) -> bool:
     age_s = min(MIN_PROOF_AGE_S + PROOF_AGE_PER_NODE_S * len(handoff.ready), MAX_PROOF_AGE_S)
     age_s = max(age_s, 2 * handoff.message_duration_s)  # The first answers of a second round would be as old.
     nodes = [node for node in handoff.ready.values() if node.answered_time_s < ledger.now_s - age_s]
+    nodes = list(dict.fromkeys(nodes + _list_outdated_nodes(ledger, handoff, handoff.ready.values())))
     handoff.is_reprobed = bool(nodes)
     _probe_nodes(ledger, handoff, nodes)
     return bool(nodes)
@@ -381,14 +401,16 @@ def _reprobe_nodes(ledger: Ledger, handoff: Handoff, demand: Demand) -> bool:
 
 def _commit_handoff(ledger: Ledger, handoff: Handoff, demand: Demand) -> None:
     recipient: Pilot | Run = ledger.owners[demand.id]
-    names = sorted(itertools.islice(handoff.ready, demand.node_count))  # It shortens the slower sort.
-    nodes = [handoff.ready[name] for name in sorted(names, key=get_sort_key)]
+    names = sort_names(itertools.islice(handoff.ready, demand.node_count))
+    nodes = list(map(handoff.ready.__getitem__, names))
     if isinstance(recipient, Run) and recipient.record.urgent and handoff.assignment:
         recipient.record.urgent.scarce_node_count = handoff.assignment.scarce_node_count
     close_handoff(ledger, handoff)
     epoch, event_kind = ledger.issue_epoch(), "granted"
     if isinstance(recipient, Pilot):
         start_pilot(ledger, recipient, nodes, epoch)
+    elif recipient.pilot:
+        commit_request(ledger, recipient, recipient.pilot, nodes, epoch)
     elif recipient.transfer:
         commit_transfer(ledger, recipient, nodes)
         event_kind = "transferred"

@@ -1,14 +1,17 @@
 """What the leader knows of one handoff: the plan's assignment, and which of its nodes have answered."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
+from typing import Any, TypeVar
 
 from nodelease.scheduler.entities import Node, ProgramCheck
 from nodelease.scheduler.planning.results import Assignment
 
 MESSAGE_DURATION_PER_NODE_S = 200e-6
 MAX_MESSAGE_DURATION_S = 3.0
+
+KeyT = TypeVar("KeyT")
 
 
 @dataclass(slots=True, eq=False)
@@ -90,21 +93,37 @@ class Handoff:
         self.awaited.pop(node.name, None)
         self.ready.pop(node.name, None)
 
-    def await_report(self, node: Node, step: int, now_s: float) -> None:
-        """The caller has the agent sent a message whose nonce is at least `now_s`."""
-        self.ready.pop(node.name, None)
-        self.awaited[node.name] = self.untested_nodes[node.name] = node
-        self.report_request_step, node.question_time_s = step, now_s
+    def await_reports(self, nodes: list[Node], step: int, now_s: float) -> None:
+        """The caller has the agents sent a message whose nonce is at least `now_s`."""
+        nodes_by_name = {node.name: node for node in nodes}
+        _remove_keys(self.ready, nodes_by_name)
+        self.awaited |= nodes_by_name
+        self.untested_nodes |= nodes_by_name
+        for node in nodes:
+            self.report_request_step, node.question_time_s = step, now_s
 
-    def remove_node(self, node: Node) -> None:
-        node.demand_id = None
-        del self.nodes[node.name]
-        self.unconfirmed_nodes.discard(node)
-        self.new_nodes.discard(node)
-        if self.deferred_victims.pop(node, None) is not None:
-            self.deferred_waste_slot_s *= len(self.deferred_victims) / (len(self.deferred_victims) + 1)
-        self.awaited.pop(node.name, None)
-        self.ready.pop(node.name, None)
+    def remove_nodes(self, nodes: list[Node]) -> None:
+        victim_count = len(self.deferred_victims)
+        for node in nodes:
+            node.demand_id = None
+        if len(nodes) == len(self.nodes):
+            for index in (self.nodes, self.awaited, self.ready, self.deferred_victims):
+                index.clear()
+        else:
+            names = [node.name for node in nodes]
+            for nodes_by_name in (self.nodes, self.awaited, self.ready):
+                _remove_keys(nodes_by_name, names)
+            _remove_keys(self.deferred_victims, nodes)
+        if self.unconfirmed_nodes:
+            self.unconfirmed_nodes.difference_update(nodes)
+            self.new_nodes.difference_update(nodes)
+        if victim_count:
+            self.deferred_waste_slot_s *= len(self.deferred_victims) / victim_count
+
+
+def _remove_keys(index: dict[KeyT, Any], keys: Iterable[KeyT]) -> None:
+    for key in keys if index else ():
+        index.pop(key, None)
 
 
 @dataclass(slots=True)

@@ -14,19 +14,19 @@ from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.handoff_state import Handoff, IsolationCheck
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.supervision import excuse_starting_ranks
-from nodelease.scheduler.ownership.states import SILENT
+from nodelease.scheduler.ownership.states import SILENT, Clean, Fenced
 from nodelease.scheduler.planning.results import Scope
+from nodelease.scheduler.planning.selection import LAST_ROUND_S
 
-SAMPLE_NODE_COUNT = 16
-MIN_KEPT_SAMPLE_NODE_COUNT = 2000
 ISOLATED_FRACTION = 3 / 4  # The leader is isolated if this part of the sample is unreachable.
 MIN_TESTED_NODE_COUNT = 16
 MAX_EARLY_TEST_NODE_COUNT = 2000  # Each costs the leader a system call.
-# The next six are fractions of `substitution_timeout_s`. Linux can delay an acknowledgement by 40 ms.
+# The next seven are fractions of `substitution_timeout_s`. Linux can delay an acknowledgement by 40 ms.
 EARLY_TEST_FRACTION = 0.06  # From a question, even if other nodes make progress.
 EARLY_ACK_TIMEOUT_FRACTION = 1 / 15  # The question has already gone unacknowledged.
 STALL_TEST_FRACTION = 0.04  # From the latest progress.
 ACK_TIMEOUT_FRACTION = 0.1
+VICTIM_ACK_TIMEOUT_FRACTION = 4 / 15  # Linux's longest delay, because a substitute costs further tasks.
 SAMPLE_ACK_TIMEOUT_FRACTION = 1 / 3  # It covers a retransmission, because a failover costs more.
 START_TIMEOUT_FRACTION = 1 / 3  # From the commit until every rank has started.
 TIMER_KEY = "isolation"
@@ -66,10 +66,18 @@ def probe_awaited_nodes(ledger: Ledger, handoff: Handoff) -> None:
         for name in names:
             del untested[name]
     fraction = EARLY_ACK_TIMEOUT_FRACTION if is_early else ACK_TIMEOUT_FRACTION
-    ack_timeout_s = fraction * ledger.timeouts.substitution_timeout_s
-    handoff.untested_nodes, probe = untested, Probe(None, now_s, ack_timeout_s, is_conditional=is_early)
+    victim_fraction = (
+        VICTIM_ACK_TIMEOUT_FRACTION if now_s + LAST_ROUND_S < handoff.cutoff_time_s else fraction
+    )
+    probe, victim_probe = (
+        Probe(None, now_s, each * ledger.timeouts.substitution_timeout_s, is_conditional=is_early)
+        for each in (fraction, victim_fraction)
+    )
+    handoff.untested_nodes = untested
     for name in names:
-        ledger.send("agent", name, probe)
+        state = handoff.awaited[name].state
+        is_clean_victim = type(state) is Clean and state.signal_time_s >= handoff.opened_time_s
+        ledger.send("agent", name, victim_probe if is_clean_victim else probe)
 
 
 def probe_reachability(ledger: Ledger, nodes: list[Node], *, is_conditional: bool = False) -> None:
@@ -108,12 +116,13 @@ def watch_start(ledger: Ledger, run: Run, delay_s: float = 0.0) -> None:
 
 
 def handle_unacknowledged_probe(ledger: Ledger, node: Node, nonce: float) -> None:
-    check = ledger.isolation_check
+    check = ledger.liveness.isolation_check
     if node.answered_time_s >= nonce:
         return
     if _is_suspect(ledger, node, nonce):
         check = start_isolation_check(ledger)
-        check.suspects[node] = nonce
+        if _is_conclusive(ledger, node, nonce):
+            check.suspects[node] = nonce
     if check and node in check.sample and nonce == check.probe_time_s:
         check.unreachable_nodes.add(node)
         if len(check.unreachable_nodes) >= ISOLATED_FRACTION * len(check.sample):
@@ -131,23 +140,15 @@ def record_answer(ledger: Ledger, check: IsolationCheck, node: Node) -> None:
 
 def start_isolation_check(ledger: Ledger) -> IsolationCheck:
     """Return the check in progress, or a new one. Its sample has only nodes that report in this term."""
-    if ledger.isolation_check is None:
-        check = ledger.isolation_check = IsolationCheck(ledger.now_s, dict.fromkeys(_select_sample(ledger)))
+    if ledger.liveness.isolation_check is None:
+        check = ledger.liveness.isolation_check = IsolationCheck(
+            ledger.now_s, dict.fromkeys(ledger.liveness.select_sample())
+        )
         ack_timeout_s = SAMPLE_ACK_TIMEOUT_FRACTION * ledger.timeouts.substitution_timeout_s
         for node in check.sample:
             ledger.send("agent", node.name, Probe(nonce=ledger.now_s, ack_timeout_s=ack_timeout_s))
         _set_check_timer(ledger, check, remaining_count=2)
-    return ledger.isolation_check
-
-
-def _select_sample(ledger: Ledger) -> list[Node]:
-    """Reading 100,000 nodes takes 50 ms, so a large cluster keeps its sample while all of it reports."""
-    nodes, (node_count, sample) = ledger.reporting_nodes, ledger.isolation_sample
-    is_current = len(nodes) < 1.1 * node_count and all(nodes.get(node.name) is node for node in sample)
-    if len(nodes) < MIN_KEPT_SAMPLE_NODE_COUNT or not is_current:
-        sample = list(itertools.islice(nodes.values(), 0, None, max(1, len(nodes) // SAMPLE_NODE_COUNT)))
-        ledger.isolation_sample = (len(nodes), sample)
-    return sample
+    return ledger.liveness.isolation_check
 
 
 def quarantine_silent_nodes(ledger: Ledger, nodes: list[Node], demand_id: str | None) -> None:
@@ -158,10 +159,21 @@ def quarantine_silent_nodes(ledger: Ledger, nodes: list[Node], demand_id: str | 
 
 
 def _is_suspect(ledger: Ledger, node: Node, nonce: float) -> bool:
-    """Return whether the unacknowledged probe with `nonce` was not only one of a sample."""
+    """Return whether the unacknowledged probe with `nonce` was a test, or followed an open question."""
     if nonce <= node.test_time_s:
         return node.quarantine is None and ledger.nodes.get(node.name) is node
-    return node.demand_id is not None and node.name in ledger.handoffs[node.demand_id].awaited
+    handoff = ledger.handoffs.get(node.demand_id or "")
+    return handoff is not None and node.name in handoff.awaited and nonce >= node.question_time_s
+
+
+def _is_conclusive(ledger: Ledger, node: Node, nonce: float) -> bool:
+    """An emptying victim answered just before its revocation, so a short silence is more probably a stall.
+
+    A substitute would cost further tasks, so only the test after the handoff's stall timeout counts.
+    """
+    handoff = ledger.handoffs.get(node.demand_id or "")
+    is_victim = handoff is not None and type(node.state) is Fenced and node not in handoff.unconfirmed_nodes
+    return nonce <= node.test_time_s or not is_victim
 
 
 def _set_check_timer(ledger: Ledger, check: IsolationCheck, remaining_count: int) -> None:
@@ -178,7 +190,7 @@ def _handle_check_timer(ledger: Ledger, check: IsolationCheck, remaining_count: 
 
 
 def _end_check(ledger: Ledger, check: IsolationCheck) -> None:
-    ledger.isolation_check, ledger.outbox.has_handoff_report = None, True
+    ledger.liveness.isolation_check, ledger.outbox.has_handoff_report = None, True
     ledger.timers.cancel(TIMER_KEY)
     nodes_by_demand: dict[str | None, list[Node]] = {}
     for node, nonce in check.suspects.items():

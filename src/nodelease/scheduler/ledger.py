@@ -15,17 +15,21 @@ from nodelease.config import SiteConfig
 from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.message import Message
 from nodelease.protocol.node import NodeSize, Probe, SchedulerToAgent
-from nodelease.protocol.resources import Work
+from nodelease.protocol.resources import Charge, Work
+from nodelease.scheduler.accounting.state import Account, Accounting
+from nodelease.scheduler.agents.liveness import AgentLiveness
 from nodelease.scheduler.agents.messages import SetTerms
+from nodelease.scheduler.audit import attribute_changes, get_current_call
 from nodelease.scheduler.batch_pool.bridge import Bridge
 from nodelease.scheduler.entities import Node, OpenOffer, Pilot, ProgramCheck, Run, ServiceHost, split_nodes
-from nodelease.scheduler.handoff_state import Handoff, IsolationCheck
+from nodelease.scheduler.handoff_state import Handoff
 from nodelease.scheduler.losses import LossMeter
 from nodelease.scheduler.node_index import NodeIndex
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.outbox import Outbox, PeerRole
 from nodelease.scheduler.ownership.states import DISCONNECTED, Drain, Fenced, Quarantine
 from nodelease.scheduler.planning.demands import (
+    NO_RANK,
     Demand,
     DemandKind,
     compute_start_margin_s,
@@ -36,8 +40,10 @@ from nodelease.scheduler.planning.demands import (
 from nodelease.scheduler.planning.results import Plan, Scope
 from nodelease.scheduler.records import (
     OWNERSHIP_END_KINDS,
+    AccountRecord,
     CounterRecord,
     EventRecord,
+    MaintenanceRecord,
     NodeRecord,
     OfferRecord,
     PilotRecord,
@@ -46,6 +52,7 @@ from nodelease.scheduler.records import (
     RunRecord,
     RunSummary,
     RunSummaryRecord,
+    ShareRecord,
 )
 from nodelease.scheduler.request_stream import RequestStream
 from nodelease.scheduler.timers import TimerQueue
@@ -59,7 +66,6 @@ MANY_PILOTS_COUNT = 32  # With more, the work for an urgent request's victims fo
 LOSS_SAVE_DELAY_S = 0.5
 REMOVAL_DELAY_S = 0.2
 REMOVAL_BATCH_SIZE = 50  # Pilots.
-ROUND_TRIP_COUNT = 15
 
 
 class Ledger:
@@ -91,6 +97,8 @@ class Ledger:
         self.pilots: dict[str, Pilot] = {}
         self.runs: dict[str, Run] = {}  # By owner.
         self.reservations: dict[str, ReservationRecord] = {}
+        self.maintenance: dict[str, MaintenanceRecord] = {}
+        self.accounting = Accounting()
         self.offer_outcomes: OrderedDict[str, OfferRecord] = OrderedDict()
         self.run_summary_records: deque[RunSummaryRecord] = deque()
         self.run_digest_records: list[RunSummaryRecord] = []
@@ -102,6 +110,7 @@ class Ledger:
         self.running_pilots: dict[str, Pilot] = {}
         self.pilot_counts = Counter[str]()  # Of `pilots`, by user.
         self.open_runs: dict[str, Run] = {}
+        self.preemptible_jobs: dict[str, Run] = {}  # Those that have ranks.
         self.ended_runs: deque[Run] = deque()
         self.stopping_runs: dict[str, Run] = {}  # By each node of their `stopping_ranks`.
         self.syncing_runs: dict[str, dict[str, Run]] = {}  # By each node of their `syncing_ranks`, and owner.
@@ -112,6 +121,7 @@ class Ledger:
         # Planning.
         self.availability = node_index.availability
         self.demands: dict[DemandKind, dict[str, Demand]] = {"urgent": {}, "reservation": {}, "entry": {}}
+        self.starting_entries: dict[str, Demand] = {}  # The part of `demands["entry"]` that is not `waiting`.
         self.handoffs: dict[str, Handoff] = {}  # By demand id.
         self.plan: Plan | None = None  # The latest of `Scope.ALL`.
         self.stale_scopes = set(Scope)
@@ -127,19 +137,10 @@ class Ledger:
         self._outdated_pilots: dict[Pilot, None] = {}  # See `mark_removed_grants`.
         self.bridge = Bridge()
         self.pool_version = 0  # Rises with each change of a transfer.
-        self.reporting_nodes: OrderedDict[str, Node] = OrderedDict()  # Oldest report first.
+        self.liveness = AgentLiveness(node_index.awaited_names, now_s)
         self.quarantined_nodes: dict[Node, None] = {}
-        self.unreported_names = node_index.awaited_names  # Until their first report in this term.
-        self.first_report_time_s = now_s  # When a node last left `unreported_names` by its report.
         self.program_checks: dict[int, ProgramCheck] = {}  # By query id.
         self.query_ids = itertools.count(int(now_s * 1e6))  # Above those of earlier terms.
-        # The durations of handoffs' latest first answers, which include the leader's own backlog.
-        self.round_trips_s: deque[float] = deque([0.0], maxlen=ROUND_TRIP_COUNT)
-        self.backlog_end_time_s = -math.inf  # A leader that was late has as long again to read the answers.
-        self.isolation_check: IsolationCheck | None = None
-        self.probed_nodes: set[Node] = set()  # A refusal waits for their answers, to count them.
-        self.isolation_sample: tuple[int, list[Node]] = (0, [])  # With the number of nodes that it was of.
-        self.outage_check_time_s = self.outage_time_s = -math.inf  # The latest check, and positive one.
         self._rejoin_deadlines_s: OrderedDict[Node, float] = OrderedDict()  # The earliest first.
         self._load_records(records, node_index)
         self._link_nodes(node_index)
@@ -175,8 +176,18 @@ class Ledger:
                     self.demands["reservation"][record.demand_id] = create_reservation_demand(
                         self.config, record
                     )
+                case AccountRecord():
+                    self.accounting.accounts[record.name] = Account(record)
+                case ShareRecord():
+                    self.accounting.shares = record
+                case MaintenanceRecord():
+                    self.maintenance[record.spec.name] = record
                 case OfferRecord():
                     self.offer_outcomes[record.id] = record
+        for run in self.runs.values():
+            if (urgent := run.record.urgent) and urgent.pilot and run.record.state in ("starting", "running"):
+                run.pilot = self.pilots[urgent.pilot.name]
+                run.pilot.requests[run.owner] = self.open_runs[run.owner] = run
         self.counters.epoch = max(self.counters.epoch, self.generation_base)
         self.inherited_sequence = self.counters.sequence  # Records up to it are from earlier terms.
         self._changed_owners = dict.fromkeys(self.owners)
@@ -195,6 +206,8 @@ class Ledger:
                 self.get_handoff(node.demand_id).nodes[node.name] = node
             if node.loan and (pilot := self.get_pilot_of(node)):
                 pilot.loaned_nodes[node.name] = node
+            if node.state.request:
+                self.runs[node.state.request].nodes[node.name] = node
         self.availability.refresh()
         for nodes_of_kind in self.availability.all_nodes.by_kind.values():
             self.node_sizes = add_node_size(self.node_sizes, next(iter(nodes_of_kind)).description)
@@ -206,11 +219,10 @@ class Ledger:
     def remove_node(self, node: Node) -> None:
         """`node` has no owner and no offer."""
         if node.demand_id:
-            self.handoffs[node.demand_id].remove_node(node)
+            self.handoffs[node.demand_id].remove_nodes([node])
         del self.nodes[node.name]
         self.availability.remove_node(node)
-        self.reporting_nodes.pop(node.name, None)
-        self.unreported_names.discard(node.name)
+        self.liveness.remove_node(node)
         for index in (
             self.quarantined_nodes,
             self._rejoin_deadlines_s,
@@ -228,6 +240,27 @@ class Ledger:
 
     def save(self, record: Record) -> None:
         self.outbox.records[record] = None
+        self._note_call(record)
+
+    def _note_call(self, record: Record | None) -> None:
+        if (call := get_current_call()) and not call.has_event:
+            call.note_record(record)
+            self.outbox.calls[call] = None
+
+    def record_calls(self) -> None:
+        for call in list(self.outbox.calls):
+            if not call.has_event:
+                call.has_event = True
+                with attribute_changes(call.actor):
+                    self.record_event("called", call.owner, detail=call.description)
+
+    def set_config(self, config: SiteConfig) -> None:
+        """`config` has the same timeouts."""
+        self.config, self.policy = config, config.policy
+        self._changed_owners |= dict.fromkeys(self.owners)
+        for record in self.reservations.values():
+            self.demands["reservation"][record.demand_id] = create_reservation_demand(config, record)
+        self.request_plan("the configuration was reloaded", Scope.ALL)
 
     def _save_retained_run(self, run: Run) -> None:
         """The reports of many pilots share one write."""
@@ -244,6 +277,7 @@ class Ledger:
     def delete(self, record: Record) -> None:
         self.outbox.records.pop(record, None)
         self.outbox.deleted_keys.append(record.key)
+        self._note_call(record)
 
     def send(self, role: PeerRole, name: str, message: Message) -> None:
         """Consecutive equal messages for agents form a set."""
@@ -255,11 +289,13 @@ class Ledger:
         else:
             terms.append(SetTerms(cast(SchedulerToAgent, message), [name]))
 
-    def send_probe(self, node: Node, check: ProgramCheck | None = None) -> None:
-        """The agent answers with a `ProgramAnswer` for `check`, and otherwise with a `NodeReport`."""
-        if check is not None:
-            check.question_times_s[node] = self.now_s
-        self.send("agent", node.name, Probe(check.query if check else None, self.now_s))
+    def send_probes(self, nodes: list[Node], check: ProgramCheck | None = None) -> None:
+        """Each agent answers with a `ProgramAnswer` for `check`, and otherwise with a `NodeReport`."""
+        if nodes:
+            if check is not None:
+                check.question_times_s |= dict.fromkeys(nodes, self.now_s)
+            self.send("agent", nodes[0].name, Probe(check.query if check else None, self.now_s))
+            self.outbox.terms[-1].agents.extend([node.name for node in nodes[1:]])
 
     def issue_epoch(self) -> int:
         self.counters.epoch += 1
@@ -294,6 +330,7 @@ class Ledger:
         detail: str = "",
         work: Work | None = None,
         user: str | None = None,
+        charge: Charge | None = None,
     ) -> None:
         names = [node.name for node in nodes]
         overdue_s, kill_time_s = {}, self.now_s
@@ -310,7 +347,10 @@ class Ledger:
         event = EventRecord(
             self.issue_sequence(), self.now_s, kind, owner, names, epoch, detail, user, work, overdue_s
         )
-        event.notice_s = round(kill_time_s - self.now_s, 3)
+        event.notice_s, event.charge = round(kill_time_s - self.now_s, 3), charge
+        event.clock_shift_s = self.counters.clock_shift_s
+        if call := get_current_call():
+            event.actor, call.has_event = call.actor, True
         self.events.append(event)
         self.save(event)
         self.outbox.topics[EVENTS_TOPIC] = None
@@ -346,15 +386,33 @@ class Ledger:
             entry = self.owners.get(owner)
             self.demands["urgent"].pop(owner, None)
             self.demands["entry"].pop(owner, None)
+            self.starting_entries.pop(owner, None)
             if entry is None or entry.record.state not in ("queued", "starting"):
                 continue
-            if isinstance(entry, Pilot) or entry.record.urgent is None:
-                self.demands["entry"][owner] = create_entry_demand(self.config, entry)
+            if isinstance(entry, Run) and entry.record.is_blocked:
+                continue
+            if isinstance(entry, Pilot) and entry.record.is_urgent:
+                continue
+            if self.accounting.is_held(entry):
+                self.waiting.pop(owner, None)
+            elif isinstance(entry, Pilot) or entry.record.urgent is None:
+                has_rank = self.policy.fair_share_half_life_s > 0
+                rank = self.accounting.get_rank(entry, self.planned_entries) if has_rank else NO_RANK
+                self.demands["entry"][owner] = create_entry_demand(self.config, entry, rank)
+                if owner not in self.waiting:
+                    self.starting_entries[owner] = self.demands["entry"][owner]
             elif not (entry.transfer and entry.transfer.nodes):
                 self.demands["urgent"][owner] = create_urgent_demand(
                     self.config, entry, self.get_start_by_time(entry)
                 )
         self._changed_owners.clear()
+
+    def requeue_entries(self, entries: Iterable[Pilot | Run]) -> None:
+        """The budget of the queued `entries` has run out, or has been raised."""
+        for entry in entries:
+            if isinstance(entry, Pilot) or (not entry.record.is_blocked and entry.record.spec.array is None):
+                self.waiting[entry.owner], self._changed_owners[entry.owner] = entry, None
+        self.request_queue_plan()
 
     @property
     def has_urgent_demands(self) -> bool:
@@ -381,7 +439,7 @@ class Ledger:
         """Return how many nodes have not reported in this term, or 0 after `node_timeout_s`."""
         if self.now_s >= self.greeted_time_s + self.timeouts.node_timeout_s:
             return 0
-        return len(self.unreported_names)
+        return len(self.liveness.unreported_names)
 
     @property
     def recovery_time_s(self) -> float:
@@ -398,8 +456,8 @@ class Ledger:
             run
             for run in dict.fromkeys(self.stopping_runs.values())
             if run.owner in self.open_runs
-            and run.record.first_failure is not None
-            and run.record.restart_count < run.record.spec.restarts
+            and not run.ranks
+            and (run.record.preempting_owner or (run.record.first_failure and run.record.may_restart))
         ]
 
     def get_headroom(self) -> int:
@@ -410,9 +468,9 @@ class Ledger:
         return owner if isinstance(owner, Pilot) else None
 
     def get_reclaimable_pilot(self, node: Node) -> Pilot | None:
-        """Return the pilot that owns `node`, unless the node is a loan."""
+        """Return the pilot that owns `node`, unless the node is firm."""
         state = node.state
-        owner = self.owners[state.owner] if state.owner and state.loan is None else None
+        owner = self.owners[state.owner] if state.owner and not (state.loan or state.request) else None
         return owner if isinstance(owner, Pilot) else None
 
     def iterate_unowned_nodes(self) -> Iterator[Node]:
@@ -440,6 +498,7 @@ class Ledger:
         """Store the nodes, which have one owner or none, and tell their agents and their pilot."""
         keys = dict.fromkeys(nodes)
         self.outbox.stored_nodes |= keys
+        self._note_call(None)
         self.outbox.nodes |= keys
         self.availability.mark_nodes_dirty(keys)
         self.stale_scopes |= ALL_SCOPES
@@ -451,14 +510,25 @@ class Ledger:
         """The agent tells the pilot at once. A message to each of many pilots would delay an urgent start."""
         pilot.unsent_names |= {node.name: None for node in nodes}
         urgent_demands = self.demands["urgent"]
-        if len(self.running_pilots) <= MANY_PILOTS_COUNT or any(
-            n.demand_id not in urgent_demands for n in nodes
-        ):
+        demand_ids = {node.demand_id for node in nodes}
+        if len(self.running_pilots) <= MANY_PILOTS_COUNT or not demand_ids <= urgent_demands.keys():
             self.outbox.pilots[pilot] = None
             return
         if not self._outdated_pilots:
             self.timers.set("removals", self.now_s + REMOVAL_DELAY_S, self._send_removals)
         self._outdated_pilots[pilot] = None
+
+    def move_urgent_nodes(self, nodes: list[Node], source: str | None, target: str | None) -> None:
+        """Their `Owned.request` has changed, and with it what a pending resize lacks."""
+        for node in nodes:
+            if source:
+                del self.runs[source].nodes[node.name]
+            if target:
+                self.runs[target].nodes[node.name] = node
+        self.accounting.changed_owners |= dict.fromkeys((source, target, nodes[0].owner))
+        if pilot := self.runs[source or target or ""].pilot:
+            self._changed_owners |= dict.fromkeys(pilot.requests)
+            self.outbox.pilots[pilot] = None
 
     def _send_removals(self) -> None:
         for pilot in list(itertools.islice(self._outdated_pilots, REMOVAL_BATCH_SIZE)):
@@ -471,6 +541,7 @@ class Ledger:
     def mark_pilot(self, pilot: Pilot) -> None:
         self.save(pilot.record)
         self.outbox.pilots[pilot] = self.outbox.topics[pilot.owner] = self._changed_owners[pilot.owner] = None
+        self._changed_owners |= dict.fromkeys(pilot.requests)  # A request waits for its pilot's process.
         self.request_plan()
 
     def mark_run(self, run: Run) -> None:
@@ -503,6 +574,8 @@ class Ledger:
         self.request_plan(f"node {node.name} is quarantined" if quarantine else None)
         if pilot := self.get_pilot_of(node):
             pilot.unsent_names[node.name] = None
+            if node.state.request and any(not run.record.nodes for run in pilot.requests.values()):
+                self.outbox.pilots[pilot] = None  # Its pending resize lacks one node more or less.
 
     def clear_start_fault(self, node: Node) -> None:
         if node.quarantine is node.start_fault:

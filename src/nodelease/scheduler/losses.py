@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable
 
 from nodelease.protocol.allocation import NodeLoss
-from nodelease.scheduler.entities import Run
+from nodelease.scheduler.entities import Node, Run
 
 
 class LossMeter:
@@ -17,11 +17,11 @@ class LossMeter:
         self._save_run = save_run
         self._beneficiaries: dict[str, tuple[int, Run]] = {}  # By node, with the epoch of the pilot's grant.
 
-    def expect_loss(self, node_name: str, epoch: int, beneficiary: Run) -> None:
-        """Call it when a pilot's grant of `epoch` is fenced for `beneficiary`."""
+    def expect_losses(self, nodes: list[Node], beneficiary: Run) -> None:
+        """Call it before a pilot's grants of `nodes` are fenced for `beneficiary`."""
         if urgent := beneficiary.record.urgent:
-            self._beneficiaries[node_name] = (epoch, beneficiary)
-            urgent.unmeasured_node_count += 1
+            self._beneficiaries |= {node.name: (node.state.epoch, beneficiary) for node in nodes}
+            urgent.unmeasured_node_count += len(nodes)
 
     def apply_losses(self, pilot_name: str, losses: Iterable[NodeLoss]) -> None:
         for loss in losses:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+from pathlib import Path
 
 from nodelease.api.authentication import Authenticator
 from nodelease.config import SchedulerReplica, SiteConfig
@@ -23,18 +24,20 @@ from nodelease.transport.paced_listener import (
     accept_connections,
     create_listening_socket,
 )
+from nodelease.transport.reloading import RELOADER
 from nodelease.transport.tls import Identity, create_context
 
 
-def run_scheduler(config: SiteConfig, name: str) -> None:
+def run_scheduler(config: SiteConfig, name: str, config_path: Path) -> None:
     replicas = {replica.name: replica for replica in config.scheduler}
     if name not in replicas:
         raise InvalidInputError(f"{name=} is not among the configured schedulers, {list(replicas)}")
-    run_daemon(lambda: _serve_replica(config, replicas[name]))
+    run_daemon(lambda: _serve_replica(config, replicas[name], config_path))
 
 
-async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None:
+async def _serve_replica(config: SiteConfig, settings: SchedulerReplica, config_path: Path) -> None:
     identity = Identity("scheduler", settings.name)
+    RELOADER.handle_hangups(config, config_path, identity)
     async with contextlib.AsyncExitStack() as stack:
         client = StoreClient(config, settings.name, polls_for_leader=True)
         stack.push_async_callback(client.close)
@@ -44,9 +47,12 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
         revocations = RevocationWriter(config)
         authenticator = Authenticator(config, client)
         health = Health(replica, authenticator)
+        for component in (client, replica, replica.leadership, authenticator, health):
+            RELOADER.subscribe(component.apply_config)
         metrics = Metrics(replica, health)
         http_socket = stack.enter_context(create_listening_socket(settings.http_address))
-        frontends = FrontendPool(replica, Dispatcher(replica, health, metrics, revocations), http_socket)
+        dispatcher = Dispatcher(replica, health, metrics, revocations)
+        frontends = FrontendPool(replica, dispatcher, http_socket)
         async with asyncio.TaskGroup() as group:
             create_connection = functools.partial(Connection, replica.select_handler)
             pool = replica.handshakes
@@ -59,7 +65,8 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica) -> None
             )
             group.create_task(frontends.run())
             group.create_task(run_collections(lambda: replica.election.leader_name == replica.name))
-            group.create_task(revocations.run(authenticator))
+            group.create_task(revocations.run(authenticator.read_revoked_records))
+            group.create_task(dispatcher.audit_importer.run())
             group.create_task(health.run())
             group.create_task(metrics.run())
             await replica.run()

@@ -26,7 +26,9 @@ class NodeIndex:
         self.availability = Availability()
         self.nodes_by_owner: dict[str, dict[str, Node]] = defaultdict(dict)
         self.disconnected_nodes: dict[Node, None] = {}
-        self.linked_nodes: dict[Node, None] = {}  # Those with a handoff, a preferred pilot or a loan.
+        self.linked_nodes: dict[
+            Node, None
+        ] = {}  # Those with a handoff, a preferred pilot, a loan or a request.
         self._hellos = hellos
 
     def put_record(self, record: NodeRecord) -> None:
@@ -35,7 +37,7 @@ class NodeIndex:
         node = self.nodes[record.name] = load_node(record)
         if record.owner is not None:
             self.nodes_by_owner[record.owner][node.name] = node
-        if node.demand_id or node.preferred_pilot or record.loan_id is not None:
+        if node.demand_id or node.preferred_pilot or record.loan_id is not None or record.request:
             self.linked_nodes[node] = None
         self.update_connection(node.name)
 

@@ -1,7 +1,7 @@
 """Agents: what their reports change."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from nodelease.protocol.node import AgentHello, NodeDescription, NodeReport, RenewNode
 from nodelease.scheduler import handoff, isolation
@@ -9,6 +9,7 @@ from nodelease.scheduler.batch_pool.decommissions import apply_leave_time
 from nodelease.scheduler.drains import apply_health_report, is_kept_for_drain, remove_nodes
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.maintenance import add_node_windows
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.owners.log_syncs import apply_log_report
 from nodelease.scheduler.owners.pilots import fence_pilot_nodes
@@ -59,8 +60,9 @@ def _register_node(ledger: Ledger, name: str, description: NodeDescription) -> N
     if (key := NodeRecord(name, description).key) in ledger.outbox.deleted_keys:
         ledger.outbox.deleted_keys.remove(key)  # A commit cannot both delete and put a key.
     if description.holder is None:
-        ledger.unreported_names.add(name)
+        ledger.liveness.unreported_names.add(name)
     ledger.add_node(node)
+    add_node_windows(ledger, node)
     fence_nodes(ledger, [node], ledger.now_s)
     return node
 
@@ -74,6 +76,7 @@ def _apply_description(ledger: Ledger, node: Node, description: NodeDescription)
     node.new_description, ledger.node_sizes = None, add_node_size(ledger.node_sizes, description)
     if node.description != description:
         node.description = description
+        ledger.availability.mark_description_changed(node)
         ledger.mark_nodes_dirty([node])
         ledger.request_plan(f"node {node.name} has changed")
 
@@ -93,7 +96,7 @@ def _quarantine_node(ledger: Ledger, node: Node, quarantine: Quarantine) -> None
     if node.quarantine is None:
         ledger.record_event("quarantined", node.owner, [node], detail=quarantine.reason)
     ledger.set_quarantine(node, quarantine)
-    ledger.reporting_nodes.pop(node.name, None)
+    ledger.liveness.reporting_nodes.pop(node.name, None)
 
 
 def quarantine_unreported_nodes(ledger: Ledger) -> None:
@@ -105,8 +108,8 @@ def quarantine_unreported_nodes(ledger: Ledger) -> None:
 
 
 def _quarantine_silent_nodes(ledger: Ledger) -> None:
-    while ledger.reporting_nodes:
-        node = next(iter(ledger.reporting_nodes.values()))
+    while ledger.liveness.reporting_nodes:
+        node = next(iter(ledger.liveness.reporting_nodes.values()))
         timeout_time_s = node.last_report_time_s + ledger.timeouts.node_timeout_s
         if timeout_time_s > ledger.now_s:
             ledger.timers.set("silent_nodes", timeout_time_s, lambda: _quarantine_silent_nodes(ledger))
@@ -115,28 +118,27 @@ def _quarantine_silent_nodes(ledger: Ledger) -> None:
 
 
 def _record_liveness(ledger: Ledger, nodes: list[Node], nonce: float | None) -> None:
-    now_s, reporting_nodes = ledger.now_s, ledger.reporting_nodes
-    answered_time_s = now_s if nonce is None or nonce > now_s else nonce
-    for node in nodes:
-        node.last_report_time_s, node.answered_time_s = now_s, answered_time_s
-        reporting_nodes[node.name] = node
-        reporting_nodes.move_to_end(node.name)
-    for node in nodes if ledger.isolation_check else ():
-        if ledger.isolation_check is not None:
-            isolation.record_answer(ledger, ledger.isolation_check, node)
-    if ledger.probed_nodes:
-        ledger.probed_nodes.difference_update(nodes)
-        if not ledger.probed_nodes:
+    ledger.liveness.record_reports(nodes, nonce, ledger.now_s)
+    for node in nodes if ledger.liveness.isolation_check else ():
+        if ledger.liveness.isolation_check is not None:
+            isolation.record_answer(ledger, ledger.liveness.isolation_check, node)
+    if ledger.liveness.probed_nodes:
+        ledger.liveness.probed_nodes.difference_update(nodes)
+        if not ledger.liveness.probed_nodes:
             ledger.request_plan(due_scope=Scope.URGENT)
-    if ledger.unreported_names and (names := ledger.unreported_names.intersection(n.name for n in nodes)):
-        ledger.unreported_names.difference_update(names)
-        ledger.first_report_time_s = now_s
     if "silent_nodes" not in ledger.timers:
         _quarantine_silent_nodes(ledger)
 
 
-def apply_report(ledger: Ledger, nodes: list[Node], report: NodeReport, expired_epoch: int = 0) -> None:
-    """Apply the `report` that each of `nodes` has sent. `expired_epoch` is that of its `SetReport`."""
+def apply_report(
+    ledger: Ledger,
+    nodes: list[Node],
+    shared_report: NodeReport,
+    expired_epoch: int = 0,
+    variants: Mapping[str, NodeReport] = {},
+) -> None:
+    """Apply the reports that `nodes` have sent. The arguments are those of their `SetReport`."""
+    report = shared_report
     heard_times_s = [node.last_report_time_s for node in nodes]
     _record_liveness(ledger, nodes, report.nonce)
     progressing_nodes = _apply_proofs(ledger, nodes, report)
@@ -144,6 +146,7 @@ def apply_report(ledger: Ledger, nodes: list[Node], report: NodeReport, expired_
     is_healthy = report.state in ("owned", "clean") and not (report.is_stopping or report.health_error)
     is_healthy &= report.leave_at_s is None
     for node, heard_time_s in zip(nodes, heard_times_s, strict=True):
+        report = variants.get(node.name, shared_report)
         if node.new_description is not None:
             _apply_description(ledger, node, node.new_description)
         if report.teardown_ms != (node.report.teardown_ms if node.report else 0):
@@ -180,7 +183,7 @@ def _apply_health(ledger: Ledger, node: Node, report: NodeReport) -> None:
     elif _is_running_lost_command(ledger, node):
         ledger.set_quarantine(node, LOST_COMMAND)
     elif node.quarantine == SILENT and node.answered_time_s < node.question_time_s:  # It may only send.
-        ledger.send_probe(node)
+        ledger.send_probes([node])
     elif node.quarantine is not None:
         ledger.set_quarantine(node, node.start_fault)
     if report.health_error or node.drain:
@@ -189,15 +192,17 @@ def _apply_health(ledger: Ledger, node: Node, report: NodeReport) -> None:
 
 def apply_heartbeats(ledger: Ledger, names: Iterable[str]) -> None:
     """Apply each node's latest report again. If the node has not changed either, only its liveness does."""
-    now_s, nodes, move_to_end = ledger.now_s, ledger.nodes, ledger.reporting_nodes.move_to_end
-    asked_nodes = ledger.probed_nodes.union(ledger.isolation_check.sample if ledger.isolation_check else ())
+    now_s, nodes, move_to_end = ledger.now_s, ledger.nodes, ledger.liveness.reporting_nodes.move_to_end
+    asked_nodes = ledger.liveness.probed_nodes.union(
+        ledger.liveness.isolation_check.sample if ledger.liveness.isolation_check else ()
+    )
     for name in names:
         node = nodes[name]
         if (
             node.state is node.steady_state
             and node.quarantine is None
             and node.drain is None
-            and node.demand_id is None
+            and (node.demand_id is None or name in ledger.handoffs[node.demand_id].ready)
             and now_s < node.refresh_time_s
             and node not in asked_nodes
         ):

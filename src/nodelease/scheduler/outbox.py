@@ -6,6 +6,7 @@ from typing import Literal
 from nodelease.protocol.message import Message
 from nodelease.protocol.service_host import PilotProcess
 from nodelease.scheduler.agents.messages import SetTerms
+from nodelease.scheduler.audit import AuditedCall
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.records import Record
 
@@ -24,6 +25,7 @@ class Outbox:
     messages: list[tuple[PeerRole, str, Message]] = field(default_factory=list)
     terms: list[SetTerms[str]] = field(default_factory=list)  # The messages for agents.
     fenced_pilots: list[PilotProcess] = field(default_factory=list)
+    calls: dict[AuditedCall, None] = field(default_factory=dict)  # Those that have changed a record.
     topics: dict[str, None] = field(default_factory=dict)
     revoked_nodes: dict[str, str] = field(default_factory=dict)  # Former owners that no event names yet.
     overdue_s: dict[str, float] = field(default_factory=dict)  # Of those nodes, as in `Event`.

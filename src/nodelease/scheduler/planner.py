@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from nodelease.protocol.allocation import Accept
 from nodelease.scheduler import handoff
+from nodelease.scheduler.accounting.fair_share import update_ranks
 from nodelease.scheduler.entities import Pilot
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.offers import apply_acceptance
@@ -75,7 +76,7 @@ class Planner:
             time_s = self._next_times_s[scope] + _compute_handoff_interval(ledger, scope)
         if scope == Scope.ALL and ledger.plan is None and ledger.count_unreported_nodes():
             recovery_end_s = ledger.greeted_time_s + ledger.timeouts.node_timeout_s
-            time_s = max(time_s, min(ledger.first_report_time_s + REPORT_GAP_S, recovery_end_s))
+            time_s = max(time_s, min(ledger.liveness.first_report_time_s + REPORT_GAP_S, recovery_end_s))
         return time_s
 
     def defer_queue_plans(self, time_s: float) -> None:
@@ -151,6 +152,7 @@ class Planner:
             return
         if scope == Scope.ALL:
             _drop_surplus_preferences(ledger)
+            update_ranks(ledger)
         plan = compute_plan(ledger, scope)
         apply_plan(ledger, plan)
         ledger.stale_scopes.difference_update(scopes)

@@ -6,6 +6,9 @@ A command that no node can run is rejected. A node that cannot run what most oth
 import itertools
 import math
 
+from msgspec.structs import replace
+
+from nodelease.protocol.containers import is_image_path
 from nodelease.protocol.inheritance import unpack_variables
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import MAX_QUERY_LENGTH, ProgramAnswer, ProgramQuery
@@ -13,7 +16,7 @@ from nodelease.protocol.resources import UrgentSpec
 from nodelease.scheduler import handoff
 from nodelease.scheduler.entities import Node, ProgramCheck, Run
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.owners.run_ends import end_run
+from nodelease.scheduler.owners.run_ends import end_dependents, end_run
 from nodelease.scheduler.ownership.states import Quarantine
 from nodelease.scheduler.planning.demands import create_constraints
 from nodelease.scheduler.planning.results import Scope
@@ -30,7 +33,7 @@ MIN_RETRY_INTERVAL_S, MAX_RETRY_INTERVAL_S = 1.0, 5.0
 MAX_ERROR_LENGTH = 600
 
 
-def _build_query(query_id: int, user: str, command: Command) -> ProgramQuery | None:
+def _build_query(query_id: int, user: str, command: Command, image: str | None) -> ProgramQuery | None:
     """Return None if no message can carry the query: it is too long, or not UTF-8."""
     if not command.argv:
         return None
@@ -38,15 +41,21 @@ def _build_query(query_id: int, user: str, command: Command) -> ProgramQuery | N
     # A preloaded library can stand in for a missing one.
     library_path = None if variables.get("LD_PRELOAD") else variables.get("LD_LIBRARY_PATH", "")
     program, directory, search_path = command.argv[0], command.working_directory, variables.get("PATH")
-    paths = (search_path or "") + (library_path or "")
+    image_path = image if image and is_image_path(image) else None
+    paths = (search_path or "") + (library_path or "") + (image_path or "")
     if not paths.isprintable() or len(program) + len(directory) + len(paths) > MAX_QUERY_LENGTH:
         return None
-    return ProgramQuery(query_id, user, program, directory, search_path, library_path)
+    return ProgramQuery(query_id, user, program, directory, search_path, library_path, image_path)
 
 
 def start_check(ledger: Ledger, spec: UrgentSpec, user: str, run: Run | None) -> ProgramCheck | None:
     """`run` is None for a dry run. Return None if the command cannot be checked."""
-    if spec.is_batch_script or (query := _build_query(next(ledger.query_ids), user, spec.command)) is None:
+    command = spec.command
+    if spec.container is not None and ledger.config.container is not None:  # The program is in the image.
+        command = replace(command, argv=ledger.config.container.command)
+    if spec.is_batch_script:
+        return None
+    if (query := _build_query(next(ledger.query_ids), user, command, spec.container)) is None:
         return None
     check = ledger.program_checks[query.id] = ProgramCheck(query, spec, run)
     delay_s = min(MAX_VERDICT_DELAY_S, MAX_VERDICT_DEADLINE_FRACTION * spec.deadline_s)
@@ -94,8 +103,7 @@ def _ask_sample(ledger: Ledger, check: ProgramCheck) -> None:
         for node in members
         if node not in check.question_times_s
     )
-    for node in list(itertools.islice(nodes, SAMPLE_NODE_COUNT)):
-        ledger.send_probe(node, check)
+    ledger.send_probes(list(itertools.islice(nodes, SAMPLE_NODE_COUNT)), check)
     if not check.question_times_s:
         _decide_check(ledger, check)
 
@@ -106,7 +114,7 @@ def apply_answer(ledger: Ledger, nodes: list[Node], answer: ProgramAnswer) -> No
     if check is None or not (nodes := [node for node in nodes if node in check.question_times_s]):
         return
     if not answer.error:
-        ledger.round_trips_s.append(ledger.now_s - check.question_times_s[nodes[-1]])
+        ledger.liveness.round_trips_s.append(ledger.now_s - check.question_times_s[nodes[-1]])
         check.able_nodes.update(nodes)
         for node in nodes if check.errors or check.hung_nodes or check.faulty_nodes else ():
             check.errors.pop(node, None)
@@ -125,6 +133,9 @@ def apply_answer(ledger: Ledger, nodes: list[Node], answer: ProgramAnswer) -> No
         _decide_check(ledger, check)
     if answer.is_pending:
         return
+    own_handoff = ledger.handoffs.get(check.topic)
+    if own_handoff and own_handoff.assignment and own_handoff.assignment.counted_nodes:
+        ledger.request_plan()  # Its victims wait for these answers too.
     nodes = [
         node for node in nodes if node.demand_id and ledger.handoffs[node.demand_id].program_check is check
     ]
@@ -170,6 +181,7 @@ def _delete_run(ledger: Ledger, run: Run, reason: str) -> None:
     ledger.mark_run(run)
     ledger.delete(run.record)
     del ledger.runs[run.owner], ledger.owners[run.owner], ledger.open_runs[run.owner]
+    end_dependents(ledger, run)
 
 
 def _remove_faulty_nodes(ledger: Ledger, check: ProgramCheck) -> None:
@@ -195,7 +207,7 @@ def _set_retry_timer(ledger: Ledger, check: ProgramCheck, node: Node, fault_time
     def ask_again() -> None:
         is_current = ledger.nodes.get(node.name) is node and node.start_fault is check.faulty_nodes.get(node)
         if is_current and node.start_fault and ledger.now_s < expiry_time_s:
-            ledger.send_probe(node, check)
+            ledger.send_probes([node], check)
             _set_retry_timer(ledger, check, node, fault_time_s)
         else:
             check.hung_nodes.pop(node, None)

@@ -7,9 +7,12 @@ from msgspec import Struct
 
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.identifiers import OwnerKind, format_owner
+from nodelease.protocol.maintenance import MaintenanceSpec
 from nodelease.protocol.message import LeaseTimeouts
-from nodelease.protocol.node import NodeDescription
+from nodelease.protocol.node import NodeDescription, RankUsage
 from nodelease.protocol.resources import (
+    Actor,
+    Charge,
     JobSpec,
     PilotSpec,
     PilotState,
@@ -25,17 +28,21 @@ NODE_PREFIX = f"{LEDGER_PREFIX}nodes/"
 # A leader loads these prefixes. Release 0.3.1 loads only the first, all of whose records it must decode.
 RUN_SUMMARY_PREFIX = "ledger-summaries/"
 RESERVATION_PREFIX = "ledger-reservations/"
+MAINTENANCE_PREFIX = "ledger-maintenance/"
+ACCOUNTING_PREFIX = "ledger-accounting/"
 LOADED_PREFIX = "ledger"
 CHECKPOINT_KEY = "history/checkpoint"  # Outside the ledger's prefix, which release 0.1.0 must decode.
 CALL_PREFIX = "calls/"  # Outside the loaded prefixes, which release 0.4.0 must decode.
-# Releases up to 0.5.0 read only version 1, which every record but a `NodeSetRecord` has. 2 marks batches.
+# Releases up to 0.5.0 read only version 1, which most records have. 2 marks batches.
 FORMAT_VERSION = 3
+GRANT_KINDS = ("granted", "regrow_confirmed", "grow_confirmed", "loan_confirmed")  # Of events.
 # An event of these kinds names nodes whose ownership has ended.
 OWNERSHIP_END_KINDS = frozenset(("revoked", "released", "lost", "stopped", "backup_ended")) | {
     "succeeded",
     "failed",
     "interrupted",
     "cancelled",
+    "preempted",
 }
 
 
@@ -49,6 +56,10 @@ class CounterRecord(StoredRecord):
     epoch: int = 0  # The highest epoch that was issued.
     sequence: int = 0  # Orders submissions, offers and events.
     deleted_incarnation: int = 0  # The highest of any deleted pilot, whose name can be used again.
+    unix_offset_s: float | None = None  # Unix time minus cluster time, as the latest leader has measured it.
+    clock_shift_s: float = 0.0  # Cluster time minus event time, which failovers change.
+    clock_id: int = 0  # Of the cluster time that those two refer to.
+    eras: list[tuple[float, float]] = []  # For each former `clock_id`: its end in event time, and its offset.
 
     @property
     def key(self) -> str:
@@ -87,6 +98,7 @@ class NodeRecord(StoredRecord):
     loan_id: str | None = None
     loan_clock_id: int | None = None  # The `Ledger.clock_id` under which the loan's return time was stated.
     reclaim_time_s: float | None = None
+    request: str | None = None  # As in `Owned`.
     # While it has none:
     signal_time_s: float = 0.0
     kill_time_s: float = 0.0
@@ -119,6 +131,21 @@ class Incarnation(Struct, frozen=True):
     since_time_s: float  # When it was started or, for a predecessor, replaced.
 
 
+class Meter(Struct, omit_defaults=True, gc=False):
+    """The charge of an open allocation until `time_s`, from when it has `node_count` nodes."""
+
+    start_time_s: float
+    time_s: float
+    node_count: int = 0
+    node_s: float = 0.0
+    charged_node_s: float = 0.0
+    credited_node_s: float = 0.0
+    killed_slot_s: float = 0.0  # The `reclaimed_slot_s` of a pilot up to which it is credited.
+    slots_per_node: float = 1.0
+    charge_factor: float = 1.0  # At its first grant.
+    sequence: int = 0  # It includes the `node_counts` of the events up to this one.
+
+
 class PilotRecord(StoredRecord):
     user: str
     queue_id: str
@@ -131,6 +158,8 @@ class PilotRecord(StoredRecord):
     reason: str | None = None
     due_time_s: float | None = None  # Of its nodes, from which its planned start follows.
     is_restricted: bool = False  # A user submitted it, so it leaves the headroom whatever its size.
+    account: str = ""
+    meter: Meter | None = None
     needs_process: bool = True
     incarnation_number: int = 0
     incarnation: Incarnation | None = None
@@ -141,10 +170,13 @@ class PilotRecord(StoredRecord):
     completed_slot_s: float = 0.0
     worker_slot_s: float = 0.0
     killed_worker_count: int = 0
+    reclaimed_slot_s: float = 0.0  # `killed_slot_s` without what its own tasks have preempted.
     wait_reason: str = ""
     start_call_ids: list[str] = []  # Of the latest calls that have queued it. A retry of one starts nothing.
     closed_time_s: float = 0.0  # When its process was last ended for lack of use.
     is_deleted: bool = False  # Its data is being deleted, and then this record is.
+    deleted_by: Actor | None = None  # Who has last asked for that. None if its retention has ended.
+    is_urgent: bool = False  # An urgent request starts it, so it is never in the queue.
     has_final_counts: bool = False  # Its latest process has confirmed `task_counts` under a seal, and ended.
     unobserved_since_s: float | None = None  # Set while its process is replaced, or silent since an election.
 
@@ -163,6 +195,15 @@ class TransferRecord(Struct, omit_defaults=True):
     min_node_count: int = 0
 
 
+class PilotRequest(Struct, omit_defaults=True):
+    """The part of an urgent request whose grant goes to a pilot."""
+
+    name: str
+    max_nodes: int | None = None  # For a resize, as is the next.
+    lost_nodes: list[str] = []  # The firm nodes that are quarantined while it is pending, which it replaces.
+    version: tuple[int, int] | None = None  # Of the first `Allocation` that has the grant.
+
+
 class UrgentRecord(Struct, omit_defaults=True):
     """The part of a run that only an urgent request has."""
 
@@ -179,6 +220,8 @@ class UrgentRecord(Struct, omit_defaults=True):
     # The nodes that it was granted from reservations that are scarcer than its own. None means up to all.
     scarce_node_count: int | None = None
     checks_program: bool = False
+    pilot: PilotRequest | None = None
+    preempted_jobs: list[str] = []
     has_excused_ranks: bool = False  # It is granted, because each rank that had not started had a lost node.
 
 
@@ -200,6 +243,8 @@ class RunRecord(StoredRecord):
     state: RunState
     submit_time_s: float  # For an urgent request: the client's first send.
     urgent: UrgentRecord | None = None
+    account: str = ""
+    meter: Meter | None = None
     start_time_s: float | None = None
     end_time_s: float | None = None
     reason: str | None = None
@@ -216,6 +261,9 @@ class RunRecord(StoredRecord):
     is_world: bool = False  # Its ranks have formed an MPI world, so they end together.
     first_failure: RankFailure | None = None  # Since the latest start.
     restart_count: int = 0
+    preemption_count: int = 0  # A part of `restart_count`, which `spec.restarts` does not limit.
+    preempting_owner: str | None = None  # The request for which its ranks are being stopped.
+    released_ranks: set[int] = set()  # Their user has given their nodes back, so their end is no failure.
     restart_time_s: float | None = None  # When it last became a demand again.
     generation_base: int = 0  # At its submission. A restore by 0.4.0 repeats values of `sequence`.
     start_generation_bases: dict[int, int] = {}  # By restart, of the starts that followed a restore.
@@ -224,6 +272,22 @@ class RunRecord(StoredRecord):
     is_interrupted: bool = False  # As in `NodeReport`, on any node since the latest start.
     kill_reasons: dict[str, set[int]] = {}  # The ranks that have reported each.
     log_sizes_bytes: dict[int, int] = {}  # By rank, of those whose agents have reported one.
+    usages: dict[int, RankUsage] = {}  # Likewise.
+    syncing_ranks: dict[str, int] = {}  # By node, the ended ranks whose logs are awaited.
+    blockers: list[str] = []  # The owners for whose success a job waits, or the array that holds it back.
+    array_owner: str | None = None  # Of a job in an array. That has its command.
+    array_index: int = 0
+    array_counts: dict[str, int] = {}  # Of an array: its jobs that have ended, by state.
+
+    @property
+    def is_blocked(self) -> bool:
+        """Whether the plan ignores it."""
+        return bool(self.blockers) or self.spec.array is not None
+
+    @property
+    def number(self) -> int:
+        """No other run has it, also after a restore."""
+        return self.generation_base + self.sequence
 
     @property
     def reported_state(self) -> RunState:
@@ -242,7 +306,15 @@ class RunRecord(StoredRecord):
     @property
     def needs_restart(self) -> bool:
         is_lost = self.first_failure is not None and self.first_failure.state == "lost"
-        return is_lost and self.restart_count < self.spec.restarts
+        states = self.rank_states[:1] if self.spec.is_once else self.rank_states
+        # An agent reports no exit that follows its signal.
+        is_preempted = self.preempting_owner is not None and any(state != "exited" for state in states)
+        return is_preempted or (is_lost and self.may_restart)
+
+    @property
+    def may_restart(self) -> bool:
+        """Whether the loss of a node would restart it."""
+        return self.restart_count - self.preemption_count < self.spec.restarts
 
     @property
     def key(self) -> str:
@@ -287,6 +359,38 @@ class ReservationRecord(StoredRecord):
         return f"{RESERVATION_PREFIX}{self.spec.name}"
 
 
+class AccountRecord(StoredRecord):
+    name: str
+    members: list[str] = []
+    node_hours: float | None = None
+    share: float = 1.0
+    closed_node_s: float = 0.0  # The charges of its ended allocations.
+
+    @property
+    def key(self) -> str:
+        return f"{ACCOUNTING_PREFIX}accounts/{self.name}"
+
+
+class ShareRecord(StoredRecord):
+    node_s: dict[str, float] = {}  # By share key: the charges of ended allocations, decayed until `time_s`.
+    time_s: float = 0.0
+
+    @property
+    def key(self) -> str:
+        return f"{ACCOUNTING_PREFIX}shares"
+
+
+class MaintenanceRecord(StoredRecord):
+    spec: MaintenanceSpec
+    start_time_s: float
+    end_time_s: float
+    has_started: bool = False  # Its event is recorded.
+
+    @property
+    def key(self) -> str:
+        return f"{MAINTENANCE_PREFIX}{self.spec.name}"
+
+
 class OfferRecord(StoredRecord):
     """The outcome of an accepted offer. A node of any other offer was rescinded."""
 
@@ -313,6 +417,10 @@ class EventRecord(StoredRecord):
     work: Work | None = None
     overdue_s: dict[str, float] = {}
     notice_s: float = 0.0
+    actor: Actor | None = None
+    node_counts: dict[str, int] = {}  # By owner: the new counts of the meters that this commit does not save.
+    charge: Charge | None = None
+    clock_shift_s: float = 0.0  # That of the `CounterRecord` at `time_s`.
 
     @property
     def key(self) -> str:
@@ -350,6 +458,9 @@ Record = (
     | RunRecord
     | RunSummaryRecord
     | ReservationRecord
+    | MaintenanceRecord
+    | AccountRecord
+    | ShareRecord
     | OfferRecord
     | EventRecord
 )
@@ -360,7 +471,13 @@ _DECODER: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
 
 
 def encode_record(record: Record) -> bytes:
-    return _VERSION_BYTES[type(record) is NodeSetRecord] + _ENCODER.encode(record)
+    """Release 0.5.0 must not lead with a pilot's open request, for which it would start a command."""
+    is_new = type(record) is NodeSetRecord or (
+        type(record) is RunRecord
+        and record.state in ("starting", "running")
+        and bool(record.urgent and record.urgent.pilot)
+    )
+    return _VERSION_BYTES[is_new] + _ENCODER.encode(record)
 
 
 def decode_records(values: Mapping[str, bytes]) -> list[Record]:

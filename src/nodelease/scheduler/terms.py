@@ -93,6 +93,8 @@ def _build_grant(ledger: Ledger, state: Granted, nodes: list[Node]) -> SetTerms[
     terms = SetTerms(grant, [node.name for node in nodes])
     if isinstance(owner, Pilot):
         grant.lease_until_s = ledger.now_s + ledger.timeouts.node_lease_s
+        has_window = any(node.maintenance_time_s <= state.end_time_s for node in nodes)
+        grant.replaces_end = state.loan is None and has_window
         grant.queue_id, grant.incarnation = owner.record.queue_id, owner.record.incarnation_number
         grant.notice_s, grant.signal_number = (
             owner.record.spec.get_end_notice_s(),

@@ -8,10 +8,13 @@ from typing import Literal
 from nodelease.protocol import resources
 from nodelease.protocol.resources import NodeState, Principal, RankState
 from nodelease.protocol.version import VERSION
+from nodelease.scheduler.accounting.budgets import describe_exhaustion
 from nodelease.scheduler.batch_pool.guarantees import count_shortages
 from nodelease.scheduler.batch_pool.pool import list_pool_warnings
 from nodelease.scheduler.entities import Node, Pilot, Run
+from nodelease.scheduler.event_time import EventClock
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.dependencies import count_element_states, explain_block
 from nodelease.scheduler.owners.incarnations import list_live_hosts
 from nodelease.scheduler.owners.limits import count_urgent_available_nodes, count_urgent_nodes
 from nodelease.scheduler.owners.planned_starts import explain_wait, get_planned_start
@@ -35,6 +38,10 @@ def get_urgent_status(
     record = run.record
     if not record.nodes:
         return _STATUSES_WITHOUT_NODES.get(record.state, "refused"), None
+    if record.urgent and record.urgent.pilot and "started" not in record.urgent.timeline:
+        if record.state == "running" and not is_due:
+            return "pending", None
+        return "unavailable", "its nodes were committed, but the pilot has not attached to all in time"
     states = record.rank_states[:1] if record.spec.is_once else record.rank_states  # Those with a command.
     killed_count = record.urgent.unconfirmed_start_count if record.urgent else 0
     if record.restart_count or (record.urgent and record.urgent.has_excused_ranks):
@@ -57,6 +64,7 @@ class LedgerView:
         """`unix_offset_s` is Unix time minus cluster time."""
         self._ledger = ledger
         self.unix_offset_s = unix_offset_s
+        self.event_clock = EventClock(ledger, unix_offset_s)
 
     def _convert_time(self, time_s: float) -> float:
         return round(time_s + self.unix_offset_s, 3)
@@ -69,6 +77,8 @@ class LedgerView:
         return self._convert_optional_time(get_planned_start(self._ledger, entry)) if is_waiting else None
 
     def _get_reason(self, entry: Pilot | Run) -> str | None:
+        if self._ledger.accounting.is_held(entry):
+            return describe_exhaustion(self._ledger.accounting.accounts[entry.record.account])
         return (
             explain_wait(self._ledger, entry) if entry.owner in self._ledger.waiting else entry.record.reason
         )
@@ -80,7 +90,7 @@ class LedgerView:
             return "draining" if node.drain and self._ledger.get_reclaimable_pilot(node) else "owned"
         if not node.is_clean:
             return "draining"
-        if node.drain is not None:
+        if node.drain is not None or node.maintenance_time_s <= self._ledger.now_s:
             return "drained"
         if node.offer is not None:
             return "offered"
@@ -109,8 +119,15 @@ class LedgerView:
         counts["owned"] += len(ledger.nodes) - len(nodes)
         return dict(sorted((+counts).items()))
 
+    def _explain_node_state(self, node: Node) -> str | None:
+        reason = cause.reason if (cause := node.quarantine or node.drain) else None
+        if node.maintenance_time_s <= self._ledger.now_s:
+            spec = self._ledger.maintenance[node.windows[0].name].spec
+            return "; ".join(filter(None, (f"maintenance window {spec.name}", spec.reason, reason)))
+        return reason or (node.demand_id and f"set aside for {node.demand_id}")
+
     def build_node(self, node: Node) -> resources.Node:
-        description, cause = node.description, node.quarantine or node.drain
+        description = node.description
         return resources.Node(
             node.name,
             self._get_node_state(node),
@@ -119,7 +136,7 @@ class LedgerView:
             self._convert_time(node.end_time_s) if node.loan else None,
             description.slots,
             description.labels,
-            cause.reason if cause else node.demand_id and f"set aside for {node.demand_id}",
+            self._explain_node_state(node),
             description.memory_mb,
             description.gpus,
             description.version or None,
@@ -138,7 +155,7 @@ class LedgerView:
 
     def count_owned_nodes(self) -> dict[str, int]:
         owners: list[Pilot | Run] = [*self._ledger.running_pilots.values(), *self._ledger.open_runs.values()]
-        return {owner.owner: len(owner.nodes) for owner in owners if owner.nodes}
+        return {o.owner: len(o.nodes) for o in owners if o.nodes and not (isinstance(o, Run) and o.pilot)}
 
     def list_nodes(self) -> list[resources.Node]:
         return [self.build_node(node) for _, node in sorted(self._ledger.nodes.items())]
@@ -156,11 +173,13 @@ class LedgerView:
             node_count=len(pilot.nodes),
             nodes=sorted(pilot.nodes),
             loaned_node_count=len(pilot.loaned_nodes),
+            urgent_node_count=pilot.urgent_node_count,
             incarnation=record.incarnation_number,
             service_host=record.incarnation.service_host if record.incarnation else None,
             endpoint=pilot.endpoint,
             task_counts=record.task_counts,
             wait_reason=record.wait_reason or None,
+            account=record.account or None,
             killed_slot_s=record.killed_slot_s,
             completed_slot_s=record.completed_slot_s,
             worker_slot_s=record.worker_slot_s,
@@ -188,7 +207,21 @@ class LedgerView:
         quarantine_reasons = map(self._get_quarantine_reason, record.nodes, record.rank_states)
         kill_reasons = {index: text for text, indices in record.kill_reasons.items() for index in indices}
         details = (output_errors, step_counts, map(kill_reasons.get, itertools.count()), quarantine_reasons)
-        ranks = zip(itertools.count(), record.nodes, record.rank_states, record.exit_codes, *details)
+        cpu_times_s = (
+            usage and usage.cpu_time_ms / 1000 for usage in map(record.usages.get, itertools.count())
+        )
+        peaks_mb = (
+            (usage and usage.peak_memory_mb) or None for usage in map(record.usages.get, itertools.count())
+        )
+        ranks = zip(
+            itertools.count(),
+            record.nodes,
+            record.rank_states,
+            record.exit_codes,
+            *details,
+            cpu_times_s,
+            peaks_mb,
+        )
         common = resources.Run(
             id=spec.id,
             user=record.user,
@@ -207,6 +240,8 @@ class LedgerView:
             ranks_per_node=spec.ranks_per_node,
             is_once=spec.is_once,
             restart_count=record.restart_count,
+            account=record.account or None,
+            slurm_job_id=record.number if spec.is_script else None,
         )
         fields = {name: getattr(common, name) for name in common.__struct_fields__}
         if urgent := record.urgent:
@@ -224,15 +259,27 @@ class LedgerView:
                 timeline=dict(urgent.timeline),
                 start_after_s=urgent.spec.start_after_s,
                 labels=urgent.spec.labels,
+                pilot=urgent.pilot.name if urgent.pilot else None,
+                preempted_jobs=list(urgent.preempted_jobs),
                 batch_job_id=urgent.transfer.job_id if urgent.transfer else None,
             )
         planned_start_time = self._get_planned_start(run)
         head_nodes = list_head_nodes(self._ledger, run.owner) if planned_start_time else []
+        array_counts = {} if spec.array is None else count_element_states(run)
+        if record.state == "queued" and array_counts.keys() - {"queued"}:
+            fields["state"] = "running"
+        if record.blockers:
+            fields["reason"] = explain_block(run)
         return resources.Job(
             **fields,
             priority=spec.priority,
+            is_preemptible=spec.is_preemptible,
+            preemption_count=record.preemption_count,
             planned_start_time=planned_start_time,
             reserved_nodes=sorted(node.name for node in head_nodes),
+            after=spec.after,
+            array=spec.array,
+            array_counts=array_counts,
         )
 
     def list_reservations(self) -> list[resources.Reservation]:
@@ -275,17 +322,30 @@ class LedgerView:
         head = self._ledger.plan.head if self._ledger.plan else None
         return head.demand.id if head and head.demand.id in self._ledger.waiting else None
 
-    def list_events(self, after: int | None, limit: int, node: str | None) -> list[resources.Event]:
+    def list_events(
+        self, after: int | None, limit: int, node: str | None, actor: str | None = None
+    ) -> list[resources.Event]:
         """Return the first `limit` events after sequence number `after`, or the newest without it."""
         newer = itertools.takewhile(lambda e: e.sequence > (after or 0), reversed(self._ledger.events))
         matching = (event for event in newer if node is None or node in event.nodes)
+        if actor is not None:
+            matching = (event for event in matching if event.actor and event.actor.user == actor)
         events = list(itertools.islice(matching, limit if after is None else None))[::-1][:limit]
         return list(map(self.build_event, events))
 
     def build_event(self, record: EventRecord) -> resources.Event:
+        return self.convert_event(self.build_replay_event(record))
+
+    def convert_event(self, event: resources.Event) -> resources.Event:
+        """Change its time from replay time to Unix time."""
+        event.time = self.event_clock.convert_to_unix_time(event.time)
+        return event
+
+    def build_replay_event(self, record: EventRecord) -> resources.Event:
+        actor = record.actor
         return resources.Event(
             record.sequence,
-            self._convert_time(record.time_s),
+            round(record.time_s - record.clock_shift_s + self.event_clock.offset_s, 3),
             record.kind,
             record.owner,
             record.nodes,
@@ -295,6 +355,10 @@ class LedgerView:
             record.work,
             record.overdue_s,
             record.notice_s,
+            actor.user if actor else None,
+            actor.token_id or None if actor else None,
+            actor.source_address or None if actor else None,
+            record.charge,
         )
 
     def build_status(self, leader_name: str, requester: Principal | None = None) -> resources.Status:

@@ -86,7 +86,7 @@ class ModelAgent:
         ):
             self.grant = grant
             if now_s < self.kill_time_s:
-                self.kill_time_s = max(self.kill_time_s, end_time_s)
+                self.kill_time_s = max(now_s if grant.replaces_end else self.kill_time_s, end_time_s)
 
     def build_hello(self) -> AgentHello:
         return AgentHello(self.boot_id, self.description)

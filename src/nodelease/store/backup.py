@@ -20,6 +20,10 @@ from nodelease.config import SiteConfig, StoreMember
 from nodelease.directory_markers import list_shared_directories, read_site_id, require_mounted_directory
 from nodelease.files import sync_path
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError, UnavailableError
+from nodelease.protocol.revocations import (
+    CERTIFICATE_REVOCATION_DIRECTORY_NAME,
+    CERTIFICATE_REVOCATION_PREFIX,
+)
 from nodelease.protocol.tokens import REVOCATION_DIRECTORY_NAME, TOKEN_PREFIX
 from nodelease.store.archive_copies import (
     QueueFileLister,
@@ -206,13 +210,19 @@ def _get_database_path(source: Path) -> Path:
 
 
 def _read_revocations(config: SiteConfig) -> list[tuple[bytes, bytes]]:
-    """Return the key and the value of each revoked token, which may be valid in the backup."""
-    directory = Path(config.output_directory, REVOCATION_DIRECTORY_NAME)
-    try:
-        paths = sorted(directory.iterdir()) if directory.exists() else []
-        return [((TOKEN_PREFIX + p.name).encode(), p.read_bytes()) for p in paths if p.name[0] != "."]
-    except OSError as error:
-        raise InvalidInputError(f"cannot read the revoked tokens in {directory}: {error}") from None
+    """Return the key and the value of each revocation of a token or a certificate. The backup may lack it."""
+    entries: list[tuple[bytes, bytes]] = []
+    for prefix, directory_name in (
+        (TOKEN_PREFIX, REVOCATION_DIRECTORY_NAME),
+        (CERTIFICATE_REVOCATION_PREFIX, CERTIFICATE_REVOCATION_DIRECTORY_NAME),
+    ):
+        directory = Path(config.output_directory, directory_name)
+        try:
+            paths = sorted(directory.iterdir()) if directory.exists() else []
+            entries += [((prefix + p.name).encode(), p.read_bytes()) for p in paths if p.name[0] != "."]
+        except OSError as error:
+            raise InvalidInputError(f"cannot read the revocations in {directory}: {error}") from None
+    return entries
 
 
 def _list_source_paths(source: Path) -> list[Path]:

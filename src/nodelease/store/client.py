@@ -56,10 +56,22 @@ class MemberChannel:
     """The gRPC services of one member."""
 
     def __init__(self, member: StoreMember, credentials: Credentials) -> None:
-        certificate = credentials.certificate_path.read_bytes()
-        tls = grpc.ssl_channel_credentials(credentials.authority_path.read_bytes(), certificate, certificate)
-        self.member = member
+        self.all_channels: list[Any] = []  # Closing a former one would cancel the tasks that watch on it.
+        self._settings: object = None
+        self.connect(member, credentials)
+
+    def connect(self, member: StoreMember, credentials: Credentials) -> None:
+        """Later calls use a new channel, if the address or a file has changed."""
+        authority, certificate = (
+            credentials.authority_path.read_bytes(),
+            credentials.certificate_path.read_bytes(),
+        )
+        if (member, authority, certificate) == self._settings:
+            return
+        tls = grpc.ssl_channel_credentials(authority, certificate, certificate)
+        self.member, self._settings = member, (member, authority, certificate)
         self.channel = grpc.aio.secure_channel(member.address, tls, _CHANNEL_OPTIONS)
+        self.all_channels.append(self.channel)
         self.kv = rpc.KVStub(self.channel)
         self.cluster = rpc.ClusterStub(self.channel)
         self.maintenance = rpc.MaintenanceStub(self.channel)
@@ -100,7 +112,7 @@ class StoreClient:
 
         That saves up to two hedge delays. Hundreds of pilots that did so would overload a slow store.
         """
-        credentials = find_credentials(config, name)
+        self._credentials = credentials = find_credentials(config, name)
         self.channels = [MemberChannel(member, credentials) for member in members or config.store]
         self.revision = 0  # The highest revision in a linearizable response.
         self._quota_bytes = config.store_quota_mb << 20
@@ -113,6 +125,15 @@ class StoreClient:
         self._polls_for_leader = polls_for_leader and not self._is_single_member
         self._raft_term = 0  # Of the latest linearizable response.
         for member_channel in self.channels:  # A failover must not wait for a TLS handshake.
+            member_channel.channel.get_state(try_to_connect=True)
+
+    def apply_config(self, config: SiteConfig) -> None:
+        """`config` has the same members, perhaps at other addresses."""
+        for member_channel, member in zip(self.channels, config.store, strict=True):
+            try:
+                member_channel.connect(member, self._credentials)
+            except OSError as error:
+                _logger.error("keeping the former certificates for store member %s: %s", member.name, error)
             member_channel.channel.get_state(try_to_connect=True)
 
     @property
@@ -128,7 +149,8 @@ class StoreClient:
 
     async def close(self) -> None:
         for member_channel in self.channels:
-            await member_channel.channel.close()
+            for channel in member_channel.all_channels:
+                await channel.close()
 
     async def get(self, key: str) -> bytes | None:
         """Return a value on which two members agree."""
@@ -217,14 +239,19 @@ class StoreClient:
                 revision=(request.revision or page.header.revision) if is_one_revision else 0,
             )
 
-    async def put(self, key: str, value: bytes) -> None:
-        await self._write(create_checked_put(key.encode(), value))
+    async def put(self, key: str, value: bytes, other_puts: dict[str, bytes] | None = None) -> None:
+        await self._write(_create_checked_puts({key: value, **(other_puts or {})}))
 
-    async def put_if_absent(self, key: str, value: bytes) -> bytes:
-        """Return the key's value. It must never be deleted, or a delayed copy could create it again."""
+    async def put_if_absent(
+        self, key: str, value: bytes, other_puts: dict[str, bytes] | None = None
+    ) -> bytes:
+        """Return the key's value. It must never be deleted, or a delayed copy could create it again.
+
+        `other_puts` apply only together with the creation of `key`.
+        """
         request = rpc.TxnRequest(
             compare=[compare_revision(key.encode(), 0)],
-            success=create_checked_put(key.encode(), value),
+            success=_create_checked_puts({key: value, **(other_puts or {})}),
             failure=[create_get(key.encode())],
         )
         response = await self.call("kv", "Txn", request)
@@ -446,6 +473,10 @@ def create_delete(key: bytes, range_end: bytes = b"") -> Any:
 
 def create_checked_put(key: bytes, value: bytes) -> list[Any]:
     return [create_put(key, value), create_put(checksums.PREFIX + key, checksums.compute_checksum(value))]
+
+
+def _create_checked_puts(puts: dict[str, bytes]) -> list[Any]:
+    return [operation for key, value in puts.items() for operation in create_checked_put(key.encode(), value)]
 
 
 def create_checked_delete(key: bytes, range_end: bytes = b"") -> list[Any]:

@@ -17,7 +17,7 @@ from nodelease.store.writer import FencedError, FencedWriter, Guard, claim_guard
 LEADER_KEY = b"store/leader"
 POLLS_PER_TIMEOUT = 20
 OVERDUE_FRACTION = 0.15  # Of `leader_timeout_s`: one and a half heartbeats.
-COMPUTING_SILENCE_FRACTION = 1 / 3  # So a leader in a long step is replaced after `authority_timeout_s`.
+COMPUTING_TIMEOUT_COUNT = 3  # A leader in a long step has `authority_timeout_s`, and the step's allowance.
 SUSPICION_FRACTION = 0.5  # From this fraction of a heartbeat's timeout on, the guard is read more often.
 SUSPICION_POLL_FACTOR = 5
 SECOND_CANDIDATE_DELAY_S = 0.03
@@ -47,6 +47,7 @@ class FailureDetector:
 
     leader_timeout_s: float
     monitor: Monitor | None = None
+    get_step_allowance_s: Callable[[], float] = lambda: 0.0
     leader_name: str | None = None  # Empty after a resignation.
     alive_at_s: float = 0.0  # The leader wrote after this time, or the first read was sent then.
     revision: int | None = None
@@ -69,7 +70,8 @@ class FailureDetector:
         else:  # A longer gap is a store outage or a pause of this process, and says nothing of the leader.
             max_gap_s = 2 * self.leader_timeout_s / POLLS_PER_TIMEOUT
             is_computing = self.monitor and leader_name and self.monitor.is_computing(leader_name, now_s)
-            fraction = COMPUTING_SILENCE_FRACTION if is_computing else 1.0
+            timeout_count = COMPUTING_TIMEOUT_COUNT + self.get_step_allowance_s() / self.leader_timeout_s
+            fraction = 1 / timeout_count if is_computing else 1.0
             self.silence_s += fraction * min(now_s - self.last_received_at_s, max_gap_s)
         self.last_sent_at_s, self.last_received_at_s = sent_at_s, now_s
 
@@ -103,6 +105,7 @@ class Election:
         monitor: Monitor | None = None,
         on_change: Callable[[], None] = lambda: None,
         predecessor_name: str | None = None,
+        get_step_allowance_s: Callable[[], float] = lambda: 0.0,
     ) -> None:
         """For `get_min_silence_s`, this replica lets the others claim a silent leader's key first.
 
@@ -110,7 +113,7 @@ class Election:
         `on_change` follows each change of `leader_name`. If a machine is lost, this replica claims first only
         if the leader was `predecessor_name`, so that clients know where to connect meanwhile.
         """
-        self._get_min_silence_s = get_min_silence_s
+        self._get_min_silence_s, self._get_step_allowance_s = get_min_silence_s, get_step_allowance_s
         self._has_exited, self._monitor, self._on_change = has_exited, monitor, on_change
         self._predecessor_name = predecessor_name
         self._yielded_revision = 0
@@ -126,7 +129,7 @@ class Election:
     async def campaign(self) -> Leadership:
         """Follow the leader, through any store outage, until this replica has replaced it."""
         self._set_leader_name(None)
-        detector = FailureDetector(self._leader_timeout_s, self._monitor)
+        detector = FailureDetector(self._leader_timeout_s, self._monitor, self._get_step_allowance_s)
         suspicion_fraction = 0.0  # The highest since the leader was last heard.
         while True:
             leader_name = detector.leader_name

@@ -15,13 +15,14 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from functools import cache
 from typing import Any, Protocol, cast
+from weakref import WeakSet
 
 import msgspec
 
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import PROTOCOL_VERSION, Message
 from nodelease.protocol.node import Probe, ProbeUnacknowledged
-from nodelease.transport.tls import Identity, get_identity
+from nodelease.transport.tls import REVOKED_CERTIFICATES, Identity, get_identity, is_revoked
 
 MAX_FRAME_BYTES = 256 * 2**20
 MAX_QUEUED_MESSAGES = 100_000
@@ -38,6 +39,7 @@ _TCP_INFO = struct.Struct("=24xI92xQ")  # `tcpi_unacked` and `tcpi_bytes_acked` 
 # `tcpi_retransmits`, and in milliseconds `tcpi_last_data_recv` and `tcpi_last_ack_recv`.
 _TCP_SILENCE = struct.Struct("=2xB49xII")
 _ENCODER = msgspec.msgpack.Encoder()
+_AUTHENTICATED_CONNECTIONS: WeakSet["Connection"] = WeakSet()
 _logger = logging.getLogger(__name__)
 
 
@@ -52,6 +54,14 @@ def enable_keepalive(tcp_socket: socket.socket) -> None:
     tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE_S)
     tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_KEEPINTVL, 2)
     tcp_socket.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_S * 1000)
+
+
+def revoke_certificates(validity_limits: dict[str, float]) -> None:
+    """Add to `REVOKED_CERTIFICATES`, and close the connections that it refuses now."""
+    if not validity_limits.items() <= REVOKED_CERTIFICATES.items():
+        REVOKED_CERTIFICATES.update(validity_limits)
+        for connection in list(_AUTHENTICATED_CONNECTIONS):
+            connection.close_if_revoked()
 
 
 def _read_acknowledgements(transport: asyncio.Transport) -> tuple[int, ...]:
@@ -193,6 +203,13 @@ class Connection(asyncio.Protocol):
         if transport is not None:
             transport.abort()
 
+    def close_if_revoked(self) -> bool:
+        transport = self._transport
+        if transport is None or not is_revoked(self.peer, lambda: transport.get_extra_info("peercert")):
+            return False
+        self._fail("its certificate is revoked")
+        return True
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         if (handler := self._admit_peer(transport)) is not None:
@@ -202,6 +219,9 @@ class Connection(asyncio.Protocol):
 
     def _admit_peer(self, transport: asyncio.BaseTransport) -> Handler | None:
         self.peer = get_identity(transport.get_extra_info("peercert"))
+        if self.close_if_revoked():
+            return None
+        _AUTHENTICATED_CONNECTIONS.add(self)
         handler = self._select_handler(self.peer)
         if handler is None:
             self._fail("its certificate is not authorized here")

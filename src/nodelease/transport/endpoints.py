@@ -3,13 +3,15 @@
 import asyncio
 import contextlib
 import errno
+import functools
 import logging
 import math
 import random
 import socket
 import ssl
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
+from nodelease.config import SchedulerReplica
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import split_address
 from nodelease.transport.connection import Connection, Handler, enable_keepalive
@@ -98,6 +100,40 @@ async def start_listener(
     return server
 
 
+class ReplicaDialer:
+    """Keeps a connection to each replica. An open one outlasts a change of its address, or its removal."""
+
+    def __init__(self) -> None:
+        self._addresses: dict[str, str] = {}
+        self._has_changed = asyncio.Event()
+
+    def set_replicas(self, replicas: Iterable[SchedulerReplica]) -> None:
+        self._addresses = {replica.name: replica.address for replica in replicas}
+        self._has_changed.set()
+
+    def _find_address(self, name: str) -> str | None:
+        return self._addresses.get(name)
+
+    async def run(
+        self, context: ssl.SSLContext, handler: Handler, pool: HandshakePool | None, server_name: str | None
+    ) -> None:
+        dialed_names: set[str] = set()
+
+        async def dial_replica(name: str) -> None:
+            get_address, peer = functools.partial(self._find_address, name), Identity("scheduler", name)
+            if (address := get_address()) is not None:
+                await maintain_connection(address, context, peer, handler, pool, server_name, get_address)
+            dialed_names.remove(name)
+
+        async with asyncio.TaskGroup() as group:
+            while True:
+                self._has_changed.clear()
+                for name in [name for name in self._addresses if name not in dialed_names]:
+                    dialed_names.add(name)
+                    group.create_task(dial_replica(name))
+                await self._has_changed.wait()
+
+
 async def maintain_connection(
     address: str,
     context: ssl.SSLContext,
@@ -105,8 +141,12 @@ async def maintain_connection(
     handler: Handler,
     pool: HandshakePool | None = None,
     server_name: str | None = None,
+    get_next_address: Callable[[], str | None] | None = None,
 ) -> None:
-    """Keep one connection to `expected_peer` open until cancelled. Without `pool` it starts no thread."""
+    """Keep one connection to `expected_peer` open until cancelled. Without `pool` it starts no thread.
+
+    `get_next_address` supplies the address of each further attempt, or None to end them.
+    """
     loop = asyncio.get_running_loop()
     backoff_s = MIN_BACKOFF_S
     warning_time_s = loop.time() + WARNING_DELAY_S
@@ -129,6 +169,9 @@ async def maintain_connection(
             connection.close()
         await asyncio.sleep(backoff_s * random.uniform(0.5, 1.0))
         backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+        if (next_address := get_next_address() if get_next_address else address) is None:
+            return
+        address = next_address
 
 
 async def is_connection_refused(address: str, timeout_s: float) -> bool:

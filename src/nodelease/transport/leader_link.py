@@ -1,6 +1,5 @@
 """Warm connections to every scheduler replica, of which the one to the leader carries messages."""
 
-import asyncio
 import math
 import ssl
 from collections.abc import Callable, Sequence
@@ -14,8 +13,7 @@ from nodelease.protocol.message import ClockWitness, LeaderAnnouncement, Message
 from nodelease.protocol.node import AgentHello, NodeReport, Probe, Revoke
 from nodelease.protocol.service_host import PilotFenced, PilotHello, ServiceHello
 from nodelease.transport.connection import Connection, Handler
-from nodelease.transport.endpoints import SERVICE_SERVER_NAME, maintain_connection
-from nodelease.transport.tls import Identity
+from nodelease.transport.endpoints import SERVICE_SERVER_NAME, ReplicaDialer
 from nodelease.transport.tls_layer import HandshakePool
 
 Hello = AgentHello | ServiceHello | PilotHello
@@ -34,6 +32,7 @@ class LeaderLink:
         self._cluster_clock_limit = PeerClockLimit()
         self._server_name = None if isinstance(hello, AgentHello) else SERVICE_SERVER_NAME
         self._handler = Handler(message_type, self._send_hello, self._handle_message, lambda _: None)
+        self.dialer = ReplicaDialer()
         self._term, self._nonce = 0, 0.0
         self._leader: Connection | None = None
 
@@ -41,14 +40,8 @@ class LeaderLink:
         self, replicas: Sequence[SchedulerReplica], context: ssl.SSLContext, pool: HandshakePool | None = None
     ) -> None:
         """`pool` is for a process with many links, whose handshakes would stall its event loop."""
-        async with asyncio.TaskGroup() as group:
-            for replica in replicas:
-                peer = Identity("scheduler", replica.name)
-                group.create_task(
-                    maintain_connection(
-                        replica.address, context, peer, self._handler, pool, self._server_name
-                    )
-                )
+        self.dialer.set_replicas(replicas)
+        await self.dialer.run(context, self._handler, pool, self._server_name)
 
     def send(self, message: Message, collapse_key: str | None = None) -> None:
         """Send `message` to the leader, or drop it if there is none."""

@@ -14,7 +14,7 @@ from nodelease.verify.worlds import read_world_ranks
 
 ANSWER_TOLERANCE_S = 0.1  # For the client's own thread to be scheduled.
 EXIT_TOLERANCE_S = 2.0  # From a probe's end record until its agent has seen the exit.
-RECONNECT_TOLERANCE_S = 2.0  # From the end of a pilot's outage until it has its nodes' outcomes.
+RECONNECT_TOLERANCE_S = 2.0  # From the end of an outage until a pilot has its nodes' outcomes.
 
 ViolationKind = Literal[
     "overlap",
@@ -165,6 +165,8 @@ def _check_repeats(evidence: Evidence, history: History) -> Iterator[Violation]:
                 continue
             if _is_outcome_destroyed(history, attempt, successor):
                 continue
+            if _is_ended_by_former_notice(history, attempt, successor):
+                continue
             intact_at_s = intact_times_s[attempt.node, attempt.epoch]
             if intact_at_s > dead_at_s + EXIT_TOLERANCE_S:
                 objection = f"its ownership had {intact_at_s=}"
@@ -178,6 +180,17 @@ def _check_repeats(evidence: Evidence, history: History) -> Iterator[Violation]:
             is_lost = recorded is not None and recorded.outcome == "lost"
             detail = f"{attempt} was run again as {successor}, although {objection}; {recorded=}"
             yield Violation("unexplained_loss" if is_lost else "repeated_task", detail)
+
+
+def _is_ended_by_former_notice(history: History, attempt: Execution, successor: Execution) -> bool:
+    """Return whether `attempt` got the notice of a loan whose extension then reached the node."""
+    loan, signalled_at_s = history.loaned_nodes.get((attempt.node, attempt.epoch)), attempt.signalled_at_s
+    if loan is None or signalled_at_s is None or not loan.notice_s:
+        return False
+    return max(signalled_at_s, attempt.ended_at_s or 0.0) <= successor.started_at_s and any(
+        return_at_s - loan.notice_s - 2 * EXIT_TOLERANCE_S <= signalled_at_s <= return_at_s
+        for return_at_s in loan.former_return_times_s
+    )
 
 
 def _has_own_exit_code(history: History, execution: Execution) -> bool:
@@ -208,17 +221,18 @@ def _is_interrupted(history: History, node: str, first_at_s: float, last_at_s: f
 
 
 def _is_outcome_destroyed(history: History, attempt: Execution, successor: Execution) -> bool:
-    """Return whether the pilot was out of reach from a completion until the loss of its node's disk."""
-    completed_at_s = _get_completion_time(attempt)
-    return completed_at_s is not None and any(
-        outage.start_at_s <= completed_at_s + EXIT_TOLERANCE_S
-        and completed_at_s
-        <= lost_at_s
-        <= min(outage.end_at_s + RECONNECT_TOLERANCE_S, successor.started_at_s)
-        for outage in history.pilot_outages
-        if attempt.owner in outage.owners
+    """Return whether outages separated node and pilot from a completion until the loss of the node's disk."""
+    if (completed_at_s := _get_completion_time(attempt)) is None:
+        return False
+    periods = [(o.start_at_s, o.end_at_s) for o in history.pilot_outages if attempt.owner in o.owners]
+    periods += [(o.start_at_s, o.end_at_s) for o in history.node_outages if attempt.node in o.nodes]
+    recorded_at_s = -math.inf  # By when the pilot must have the outcome, if an outage has delayed it.
+    for start_at_s, end_at_s in sorted(periods):
+        if start_at_s <= max(completed_at_s + EXIT_TOLERANCE_S, recorded_at_s):
+            recorded_at_s = max(recorded_at_s, end_at_s + RECONNECT_TOLERANCE_S)
+    return any(
+        node == attempt.node and completed_at_s <= lost_at_s <= min(recorded_at_s, successor.started_at_s)
         for node, lost_at_s in history.disk_losses
-        if node == attempt.node
     )
 
 

@@ -80,6 +80,7 @@ class Execution(Struct, gc=False):
     exit_code: int | None = None
     is_signalled: bool = False
     is_loaded: bool = False  # A heavy probe has touched all of its memory.
+    signalled_at_s: float | None = None  # Of the latest signal record.
 
     @property
     def is_task(self) -> bool:
@@ -190,6 +191,7 @@ class Evidence:
             self._open_executions[key].is_loaded = True
         elif record.kind == "signal":
             self._open_executions[key].is_signalled = True
+            self._open_executions[key].signalled_at_s = record.time_s
 
     def count_running_tasks(self, node: str) -> int:
         """Return the attempts without an end record in the latest ownership of `node`."""

@@ -41,6 +41,7 @@ class LoanedNode:
     return_at_s: float
     is_alive_after_return: bool | None = None  # The state of its lock; None before the return time.
     notice_s: float = 0.0  # The borrower's notice period before the return.
+    former_return_times_s: tuple[float, ...] = ()  # Those that an extension has replaced.
 
 
 @dataclass
@@ -73,4 +74,5 @@ class History:
     loaned_nodes: dict[tuple[str, int], LoanedNode] = field(default_factory=dict)  # By node and epoch.
     interruptions: list[Interruption] = field(default_factory=list)
     pilot_outages: list[PilotOutage] = field(default_factory=list)
+    node_outages: list[Interruption] = field(default_factory=list)  # In which no message of an agent passes.
     disk_losses: list[tuple[str, float]] = field(default_factory=list)  # The node, and when its agent ended.

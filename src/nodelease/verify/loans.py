@@ -11,6 +11,7 @@ from nodelease.verify.history import History, LoanedNode
 from nodelease.verify.waiting import POLL_INTERVAL_S, start_thread
 
 LISTING_INTERVAL_S = 0.25
+MIN_EXTENSION_S = 0.5  # A smaller change of a return time is an error of the clock conversion.
 
 
 def observe_loans(client: Client, evidence: Evidence, history: History, is_stopped: threading.Event) -> None:
@@ -41,10 +42,13 @@ def _record_loans(client: Client, history: History) -> None:
             history.loaned_nodes.pop(key, None)
         else:
             return_at_s = now_s + node.return_time - unix_time
+            former_times_s: tuple[float, ...] = ()
             if known_loan is None:
                 notice_s = get_pilot(node.owner.removeprefix("pilot:")).spec.get_end_notice_s()
             else:
-                notice_s = known_loan.notice_s
+                notice_s, former_times_s = known_loan.notice_s, known_loan.former_return_times_s
+                if return_at_s >= known_loan.return_at_s + MIN_EXTENSION_S:
+                    former_times_s += (known_loan.return_at_s,)
             history.loaned_nodes[key] = LoanedNode(
-                node.name, node.owner, node.epoch, return_at_s, notice_s=notice_s
+                node.name, node.owner, node.epoch, return_at_s, None, notice_s, former_times_s
             )

@@ -42,7 +42,7 @@ def run_users(files, options):
     wait_until(is_ready, STARTUP_TIMEOUT_S, "every node")
     first_fault_time = time.time() + options.fault_delay
     print(f"{first_fault_time=:.0f}", flush=True)
-    record = Record(files.record_directory, has_hook=False)
+    record = Record(files.record_directory, has_hook=False, can_output_hang=True)
     task_users = load.start_pilots(config_path, record)
     with ThreadGroup(record, random.Random(seed)) as users:
         load.start_users(users, config_path, record, task_users)

@@ -51,6 +51,7 @@ def set_partition(silent_hosts=(), deaf_hosts=()):
 
 class Machine:
     def __init__(self, files, host, data_directory, plan_faults=plan_faults):
+        set_partition()  # One of the former run would hide the shared directory and the client's clock.
         self._plan_faults = plan_faults
         self._files, self._site, self._host = files, files.install_site(), host
         self._data_directory = data_directory
@@ -64,7 +65,6 @@ class Machine:
 
     def run(self):
         """Never return. A second run on one machine counts as its start after a power loss."""
-        set_partition()
         self._prepare_files()
         self._write_entry("boot")
         threads = [

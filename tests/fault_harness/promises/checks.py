@@ -261,9 +261,15 @@ def check_function_values(record):
 
 
 def check_history(record):
+    """The firm nodes of an urgent pilot are listed under the request that has granted them."""
+    answers = [grant.call.final_answer for grant in record.pilot_grants if grant.call.final_answer]
+    pilots = {(f"urgent:{a.id}", node): f"pilot:{a.pilot}" for a in answers for node in a.nodes}
     for execution, history in record.node_histories:
+        if any(ownership.end_time is None for ownership in history.ownerships[:-1]):
+            yield f"{history} has an ownership that outlasts the start of the next"
         if not any(
-            (ownership.owner, ownership.epoch) == (execution.owner, execution.epoch)
+            (pilots.get((ownership.owner, execution.node), ownership.owner), ownership.epoch)
+            == (execution.owner, execution.epoch)
             and ownership.start_time <= execution.start_time + CLOCK_TOLERANCE_S
             for ownership in history.ownerships
         ):

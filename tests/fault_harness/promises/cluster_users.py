@@ -9,9 +9,9 @@ from concurrent.futures import ProcessPoolExecutor
 
 from nodelease import Allocation, Client, Executor, TaskSpec
 from nodelease.client.runs import ENDED_STATES
-from nodelease.protocol.errors import NotFoundError, UnavailableError
+from nodelease.protocol.errors import NodeleaseError, NotFoundError, UnavailableError
 from nodelease.verify.waiting import wait_until
-from tests.fault_harness.promises.interfaces import time_urgent_request
+from tests.fault_harness.promises.interfaces import close_interface, time_urgent_request
 from tests.fault_harness.promises.record import (
     INCOMPLETE_OUTPUT_REASON,
     OUTAGE_TIMEOUT_S,
@@ -36,6 +36,7 @@ def send_urgent_requests(config_path, record, interface_name, generator, is_fini
     max_node_count = MAX_REQUEST_NODE_COUNTS[interface_name]
     for index in itertools.count():
         if is_finished.wait(generator.uniform(0.2, 3.0)):
+            sender.submit(close_interface, interface_name, config_path).result()
             sender.shutdown()
             return
         request_id, node_count = f"{interface_name}{index}", generator.randint(1, max_node_count)
@@ -59,7 +60,16 @@ def send_urgent_requests(config_path, record, interface_name, generator, is_fini
             ended = retry_call(client.wait_for_urgent, request_id, timeout_s=OUTAGE_TIMEOUT_S)
             call.ended_answer = ended
             for rank in (rank.rank for rank in ended.ranks if rank.state == "exited"):
-                call.logs[rank] = retry_call(client.read_urgent_logs, request_id, rank=rank)
+                call.logs[rank] = retry_call(_read_rank_log, client, record, request_id, rank)
+
+
+def _read_rank_log(client, record, request_id, rank):
+    try:
+        return client.read_urgent_logs(request_id, rank=rank)
+    except NodeleaseError as error:
+        if not record.can_output_hang or "has not answered in" not in str(error):
+            raise
+        raise UnavailableError("the leader's output_directory hangs") from error
 
 
 def submit_jobs(config_path, record, is_finished):

@@ -13,12 +13,29 @@ SEND_TIME_ERROR_S = 0.5  # A client's reading of cluster time is early by its de
 PROOF_AGE_S = 1.0  # A node that has failed this long before the commit can still be granted.
 MAX_WALLTIME_LOSS_S = 1.5  # The second of delay that counts, the orderly end, and the spawn.
 MAX_WALLTIME_GAIN_S = 0.5 + 2 * FAILOVER_TOLERANCE_S  # The margin after a late start, and failovers.
-PARTITIONS = ("isolate", "drop_inbound", "drop_outbound")
+PARTITIONS = (
+    "isolate",
+    "drop_inbound",
+    "drop_outbound",
+    "small_mtu",
+    "packet_loss",
+    "reset_connections",
+    "flap",
+)
 
 
 def _group_commands(record):
     commands = [e for e in record.executions if not e.owner.startswith("pilot:")]
     return group_by(commands, lambda e: e.owner)
+
+
+def _list_granted_nodes(call):
+    """A commit is `unavailable` if a rank has missed the deadline. Only its other ranks may then have run."""
+    if (answer := call.final_answer) is None:
+        return []
+    missed_nodes = {rank.node for rank in answer.ranks if rank.state == "not_started"}
+    is_partial = answer.status == "unavailable" and missed_nodes and call.answer.status != "refused"
+    return set(answer.nodes) - missed_nodes if answer.status == "granted" or is_partial else []
 
 
 def check_command_starts(record):
@@ -28,16 +45,11 @@ def check_command_starts(record):
         if len(starts) != len(executions):
             yield f"a command has started twice on a node: {executions}"
     for call in record.urgent_calls:
-        answer = call.final_answer  # A commit is `unavailable` if one of its ranks has missed the deadline.
-        is_granted = answer is not None and (
-            answer.status == "granted"
-            or (answer.status == "unavailable" and any(rank.state == "not_started" for rank in answer.ranks))
-        )
         deadline_time = call.sent_time + call.deadline_s
         for execution in commands[f"urgent:{call.id}"]:
             is_early = execution.start_time < call.sent_time + call.start_after_s - SEND_TIME_ERROR_S
             is_late = execution.times.get("spawn", 0) > deadline_time + CLOCK_TOLERANCE_S
-            if not (is_granted and execution.node in answer.nodes) or is_early or is_late:
+            if execution.node not in _list_granted_nodes(call) or is_early or is_late:
                 yield f"{execution} is outside its grant: {call}"
 
 

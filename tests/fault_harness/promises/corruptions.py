@@ -7,6 +7,9 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import pairwise
 
+import msgspec
+
+from tests.fault_harness.promises import scan_checks
 from tests.fault_harness.promises.checks import is_output_incomplete
 from tests.fault_harness.promises.cluster_users import LONG_NOTICE_S
 from tests.fault_harness.promises.command_checks import iterate_ranks
@@ -66,6 +69,13 @@ def _forget_grants(record):
         call.final_answer = None
 
 
+def _deny_starts(record):
+    for call in record.urgent_calls:
+        if call.final_answer is not None:
+            ranks = [msgspec.structs.replace(rank, state="not_started") for rank in call.final_answer.ranks]
+            call.final_answer = msgspec.structs.replace(call.final_answer, status="unavailable", ranks=ranks)
+
+
 def _prolong_loan(record):
     execution, return_time = list_judged_loans(record)[0]
     execution.last_time = return_time + 0.01
@@ -102,6 +112,13 @@ def _refuse_in_clock_step(record):
     call.final_answer = call.answer
     step_time = (call.sent_time + call.answered_time) / 2
     record.faults.append(Fault("all_scheduler", "step_wall_clock", [], step_time, step_time))
+
+
+def _refuse_in_partial_power_loss(survivor_prefix, record):
+    _refuse_in_clock_step(record)
+    names = sorted({"scheduler1", "scheduler2", "scheduler3"} | {e.node for e in record.executions})
+    names.remove(next(name for name in names if name.startswith(survivor_prefix)))
+    record.faults[-1].kind, record.faults[-1].names = "power_loss", names
 
 
 def _start_late_in_stopped_init(record):
@@ -245,6 +262,71 @@ def _swap_priorities(record):
         each.low_call, each.high_call = each.high_call, each.low_call
 
 
+def _drop_ownership(record):
+    execution, history = record.node_histories[0]
+    history.ownerships = [ownership for ownership in history.ownerships if ownership.epoch != execution.epoch]
+
+
+def _reopen_ownership(record):
+    ownerships = next(h.ownerships for _, h in record.node_histories if len(h.ownerships) > 1)
+    ownerships[0] = msgspec.structs.replace(ownerships[0], end_time=None)
+
+
+def _give_firm_node_to_rival(record):
+    next(period for period in scan_checks.list_firm_periods(record) if period[3])[3][0].owner = "urgent:rival"
+
+
+def _drop_node_in_resize(record):
+    grant = next(grant for grant in record.pilot_grants if grant.previous)
+    grant.call.answer.nodes.remove(grant.previous.call.answer.nodes[0])
+
+
+def _idle_granted_node(record):
+    _, node, _, _ = scan_checks.list_firm_periods(record)[0]
+    record.executions = [execution for execution in record.executions if execution.node != node]
+
+
+def _prolong_released_node(record):
+    _, executions, end_time = scan_checks.list_judged_releases(record)[0]
+    executions[-1].last_time = end_time + 1.1
+
+
+def _signal_kept_ranks(record):
+    for execution in record.executions:
+        if execution.label == record.released_calls[0].id:
+            execution.times["signal"] = execution.last_time
+    record.faults.clear()
+
+
+def _count_signalled_start(record):
+    job = next(job for job in record.ended_jobs if job.state == "succeeded")
+    next(e for e in reversed(record.executions) if e.label == job.id).times["signal"] = 0.0
+
+
+def _overlap_job_starts(record):
+    scan_checks.list_preempted_starts(record)[0][0].last_time = math.inf
+    record.faults.clear()
+
+
+def _hide_preemptions(record):
+    for job in record.ended_jobs:
+        job.preemption_count = 0
+
+
+def _shrink_requests(record):
+    for call in record.urgent_calls:
+        call.node_count = min(call.node_count, 2)
+
+
+def _drop_job_signal(record):
+    del scan_checks.list_judged_victims(record)[0].times["signal"]
+
+
+def _shorten_job_notice(record):
+    rank = scan_checks.list_judged_victims(record)[0]
+    rank.label, rank.times["signal"] = "restartable1", rank.last_time - 0.5
+
+
 CORRUPTIONS = {
     "check_one_owner": [_prolong_executions],
     "check_hooks": [_drop_hook_runs],
@@ -257,9 +339,13 @@ CORRUPTIONS = {
     "check_no_needless_attempt": [_forget_faults],
     "check_dependencies": [_cancel_success],
     "check_result_directories": [_unpublish_result],
-    "check_urgent_answers": [_delay_answer, _refuse_in_clock_step],
+    "check_urgent_answers": [
+        _delay_answer,
+        _refuse_in_clock_step,
+        *(partial(_refuse_in_partial_power_loss, prefix) for prefix in ("scheduler", "node")),
+    ],
     "check_final_answers": [_forget_grants],
-    "check_command_starts": [_forget_grants, _start_late_in_stopped_init],
+    "check_command_starts": [_forget_grants, _deny_starts, _start_late_in_stopped_init],
     "check_rank_results": [_report_successes_as_timed_out, _drop_commands],
     "check_command_walltimes": [_shorten_executions, _prolong_executions],
     "check_extensions": [_keep_former_walltimes, _shorten_extended_walltimes],
@@ -276,7 +362,7 @@ CORRUPTIONS = {
     "check_end_notices": [partial(_drop_signal, "walltime"), partial(_drop_signal, "loan")],
     "check_workers": [_prolong_executions],
     "check_function_values": [_return_earlier_values],
-    "check_history": [lambda record: record.archived_events.pop(10)],
+    "check_history": [lambda record: record.archived_events.pop(10), _drop_ownership, _reopen_ownership],
     "check_call_order": [lambda record: record.delayed_copies[0].repeated_verbs.append("drain")],
     "check_direct_answers": [_answer_from_stale_state],
     "check_receipts": [lambda record: record.inactive_receipts.append(("burst", 0.0, 0.0))],
@@ -284,6 +370,12 @@ CORRUPTIONS = {
     "check_partial_grants": [_overstate_partial_grant],
     "check_priorities": [_swap_priorities],
     "check_beneficiaries": [_drop_commands],
+    "check_firm_nodes": [_give_firm_node_to_rival, _drop_node_in_resize],
+    "check_pilot_starts": [_idle_granted_node],
+    "check_released_nodes": [_prolong_released_node, _signal_kept_ranks],
+    "check_job_restarts": [_count_signalled_start, _overlap_job_starts, _hide_preemptions],
+    "check_preemption_causes": [_shrink_requests],
+    "check_job_notices": [_drop_job_signal, _shorten_job_notice],
     "check_client_answers": [lambda record: record.wrong_answers.append("planted")],
 }
 

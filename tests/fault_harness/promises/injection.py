@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import random
 import signal
 import time
 
@@ -21,6 +22,7 @@ from tests.fault_harness.faults import (
     read_process_file,
     select_processes,
 )
+from tests.fault_harness.gray_faults import GRAY_FAULTS, RACK_FRACTION
 from tests.fault_harness.promises.record import Fault, retry_call
 from tests.fault_harness.promises.stale_reads import QUEUE_PILOT
 
@@ -36,6 +38,16 @@ NODE_FAULTS = [fault for fault in FAULTS if fault[0] == "nodes"] + [
     ("nodes", "lose_with_pilots"),
     *[("granted_nodes", "kill"), ("granted_nodes", "stop")] * 2,
 ]
+_CRASHES = [(t, kind) for t in ("scheduler_leader", "pilots", "nodes") for kind in ("kill", "stop")]
+_GATEWAY_FAULTS = [("scheduler_leader", f"{action}_gateway") for action in ("kill", "stop")]
+_GRAY_FAULTS = [fault for fault in GRAY_FAULTS + _GATEWAY_FAULTS + _CRASHES if "mount" not in fault[1]]
+# Two concurrent sequences, so that at most one scheduler and one store member have a fault.
+GRAY_CONTROL_FAULTS = [
+    [fault for fault in _GRAY_FAULTS if fault[0].startswith(prefixes)]
+    for prefixes in ("scheduler", ("store", "service_host", "pilots"))
+]
+GRAY_NODE_FAULTS = [fault for fault in _GRAY_FAULTS if fault[0] == "nodes"] + [("nodes", "drain")]
+GRAY_DURATION_RANGE_S = (2.0, 6.0)
 WALL_CLOCK_STEPS_S = (50_000.0, -50_000.0, 8.0, -8.0)  # Beyond a pilot's walltime, and within a loan.
 LONG_FAULT_S = 13.0  # Longer than the pilot lease and the node timeout.
 
@@ -53,7 +65,7 @@ def inject_control_faults(cluster, record, generator, faults=CONTROL_FAULTS):
             processes = select_processes(cluster, target, generator)
         with (
             contextlib.suppress(ProcessLookupError),
-            _record_fault(record, target, kind, processes) as fault,
+            record_fault(record, target, kind, processes) as fault,
             _create_control_fault(cluster, record, generator, processes, kind),
         ):
             fault.applied_time = time.time()
@@ -72,11 +84,45 @@ def inject_node_faults(cluster, record, generator, is_finished):
                 agents = _wait_for_granted_agents(cluster, record) or agents
             with (
                 contextlib.suppress(ProcessLookupError),
-                _record_fault(record, target, kind, agents) as fault,
+                record_fault(record, target, kind, agents) as fault,
                 _create_node_fault(cluster, client, agents, target, kind),
             ):
                 fault.applied_time = time.time()
                 time.sleep(duration_s)
+
+
+def inject_gray_faults(cluster, record, create, faults, generator, is_finished=None):
+    """Inject each of `faults` once, also after `is_finished`. `create` is like `create_fault`."""
+    for target, kind in generator.sample(faults, len(faults)):
+        if target.startswith("store"):
+            wait_for_store_members(cluster)
+        _inject_gray_fault(cluster, record, create, target, kind, generator)
+
+
+def inject_gray_node_faults(cluster, record, create, generator, is_finished):
+    while True:
+        for target, kind in generator.sample(GRAY_NODE_FAULTS, len(GRAY_NODE_FAULTS)):
+            if is_finished.is_set():
+                return
+            _inject_gray_fault(cluster, record, create, target, kind, generator)
+
+
+def _inject_gray_fault(cluster, record, create, target, kind, generator):
+    duration_s, pause_s = generator.uniform(*GRAY_DURATION_RANGE_S), generator.uniform(0.5, 2.5)
+    processes = select_processes(cluster, target, random.Random(generator.random()))
+    with (
+        Client(cluster.client_config_path) as client,
+        contextlib.suppress(ProcessLookupError),
+        record_fault(record, target, kind, processes) as fault,
+        _create_node_fault(cluster, client, processes, target, kind)
+        if kind == "drain"
+        else create(cluster, processes, kind),
+    ):
+        fraction = {"cut_from_rack": RACK_FRACTION, "stop_gateway": 1}.get(kind, 0)
+        fault.unreachable_node_count = int(fraction * len(cluster.list_hosts("node")))
+        fault.applied_time = time.time()
+        time.sleep(duration_s)
+    time.sleep(pause_s)
 
 
 def interrupt_pilots(cluster, record, task_users, generator, is_finished):
@@ -87,7 +133,7 @@ def interrupt_pilots(cluster, record, task_users, generator, is_finished):
         pilot = user.profile.name
         processes = [p for p in cluster.list_processes() if p.role == "pilot" and p.name == pilot]
         if kind == "restart":
-            with _record_fault(record, "pilot", kind, processes) as fault:
+            with record_fault(record, "pilot", kind, processes) as fault:
                 fault.names = [pilot]  # Also if it has no process now.
                 retry_call(client.stop_pilot, pilot)
                 retry_call(client.wait_for_pilot_end, pilot, timeout_s=RECOVERY_TIMEOUT_S)
@@ -98,7 +144,7 @@ def interrupt_pilots(cluster, record, task_users, generator, is_finished):
                 name.startswith(pilot) for name in set(os.listdir(archive_directory)) - names
             ):
                 time.sleep(0.002)
-            with contextlib.suppress(ProcessLookupError), _record_fault(record, "pilot", kind, processes):
+            with contextlib.suppress(ProcessLookupError), record_fault(record, "pilot", kind, processes):
                 # The pid may have been reused during the wait.
                 processes = [p for p in processes if b"nodelease.pilot" in read_process_file(p, "cmdline")]
                 with create_fault(cluster, processes, kind) if processes else contextlib.nullcontext():
@@ -108,7 +154,7 @@ def interrupt_pilots(cluster, record, task_users, generator, is_finished):
 def fill_output_disk(cluster, record, generator, is_finished):
     while not is_finished.wait(generator.uniform(15, 40)):
         with (
-            _record_fault(record, "output", "full", []),
+            record_fault(record, "output", "full", []),
             fill_disk(cluster.state_directory / "output") as path,
         ):
             deadline_s = time.monotonic() + draw_duration(generator)
@@ -123,7 +169,7 @@ def kill_containment(cluster, record, node):
     agents = [process for process in cluster.list_processes() if process.name == node]
     with (
         contextlib.suppress(ProcessLookupError),
-        _record_fault(record, "supervisors", "kill", agents) as fault,
+        record_fault(record, "supervisors", "kill", agents) as fault,
     ):
         fault.names = [node]
         with _create_node_fault(cluster, None, agents, "supervisors", "kill"):
@@ -153,7 +199,7 @@ def draw_duration(generator):
 
 
 @contextlib.contextmanager
-def _record_fault(record, target, kind, processes):
+def record_fault(record, target, kind, processes):
     record.faults.append(fault := Fault(target, kind, [p.name for p in processes], time.time()))
     print(f"{fault.start_time:.2f} {target} {kind} {fault.names}")
     try:

@@ -31,6 +31,10 @@ class AsyncInterface:
         self._loop, self._client = asyncio.new_event_loop(), AsyncClient(config_path)
         retry_call(lambda: self._loop.run_until_complete(self._client.get_status()))
 
+    def close(self):
+        self._loop.run_until_complete(self._client.close())
+        self._loop.close()
+
     def submit_tasks(self, *arguments, **options):
         return self._loop.run_until_complete(self._client.submit_tasks(*arguments, **options))
 
@@ -41,6 +45,9 @@ class AsyncInterface:
 class CommandLineInterface:
     def __init__(self, config_path):
         self._config_path = config_path
+
+    def close(self):
+        pass
 
     def submit_tasks(self, pilot, tasks, *, key, result_directory):
         options = ["--pilot", pilot, "--key", key, "--file", "-"]
@@ -123,6 +130,11 @@ def create_user_client(config_path, record, user, role):
 @functools.cache
 def open_interface(name, config_path):
     return INTERFACES[name](config_path)
+
+
+def close_interface(name, config_path):
+    if name != "http":
+        open_interface(name, config_path).close()
 
 
 def time_urgent_request(name, config_path, command, options):

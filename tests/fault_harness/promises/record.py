@@ -102,6 +102,21 @@ class ContendedRound:
 
 
 @dataclass
+class PilotGrant:
+    call: UrgentCall  # A start or a resize with a deadline. It is also in `Record.urgent_calls`.
+    previous: "PilotGrant | None"
+    end_time: float = math.inf  # When the next resize was answered, or before the pilot was stopped.
+
+
+@dataclass
+class NodeRelease:
+    owner: str
+    node: str
+    sent_time: float
+    answered_time: float = math.inf  # Unless it was refused.
+
+
+@dataclass
 class DelayedCopy:
     verb: str
     delivered_time: float
@@ -130,16 +145,21 @@ class Fault:
     start_time: float
     applied_time: float = math.inf  # The fault took effect between `start_time` and this.
     end_time: float = math.inf
+    unreachable_node_count: int = 0  # Those that a fault of a scheduler cuts from it.
 
 
 @dataclass
 class Record:
     directory: Path
     has_hook: bool
+    can_output_hang: bool = False  # Only a power loss of a file server hangs `output_directory`.
     queues: dict[str, QueueRecord] = field(default_factory=partial(defaultdict, QueueRecord))
     urgent_calls: list[UrgentCall] = field(default_factory=list)
     supervised_calls: list[SupervisedCall] = field(default_factory=list)
     contended_rounds: list[ContendedRound] = field(default_factory=list)
+    pilot_grants: list[PilotGrant] = field(default_factory=list)
+    node_releases: list[NodeRelease] = field(default_factory=list)
+    released_calls: list[UrgentCall] = field(default_factory=list)  # Commands that give a node back.
     faults: list[Fault] = field(default_factory=list)
     node_listings: list = field(default_factory=list)  # (sent_time, answered_time, list[Node])
     pilot_listings: list = field(default_factory=list)  # (sent_time, answered_time, list[Pilot])

@@ -103,5 +103,7 @@ def check_restarts(record):
         if run.restart_count and not _list_faults(record, run.submit_time, call.ended_time):
             yield f"{call} has restarted without a fault"
         succeeded_nodes = [e.node for e in starts[max(starts, default=0)] if "success" in e.times]
+        released_nodes = {r.node for r in record.node_releases if r.owner == f"urgent:{call.id}"}
+        succeeded_nodes += released_nodes - set(succeeded_nodes)
         if run.state == "succeeded" and sorted(succeeded_nodes) != sorted(run.nodes):
             yield f"{call} has succeeded only on {succeeded_nodes}"

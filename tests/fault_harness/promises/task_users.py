@@ -63,7 +63,10 @@ class TaskUser:
         threads.start(self.follow_results)
 
     def submit_batches(self, generator, is_finished):
-        interface = INTERFACES[self.profile.interface](self._config_path)
+        with contextlib.closing(INTERFACES[self.profile.interface](self._config_path)) as interface:
+            self._submit_batches(interface, generator, is_finished)
+
+    def _submit_batches(self, interface, generator, is_finished):
         result_directory = self._result_directory if self.profile.has_result_directory else None
 
         def submit(specs, key):

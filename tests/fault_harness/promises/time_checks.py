@@ -4,14 +4,27 @@ import math
 
 from nodelease.config import Timeouts
 from tests.fault_harness.promises.cluster_users import EXPIRING_PILOT, LONG_NOTICE_S
-from tests.fault_harness.promises.queries import FAILOVER_TOLERANCE_S, group_by, has_node_fault
+from tests.fault_harness.promises.queries import FAILOVER_TOLERANCE_S, group_by, has_node_fault, list_faults
+
+SCHEDULER_COUNT = 3
+
+
+def _is_downtime_unknown(record, call):
+    """The guarantees refuse an open request if no agent outlives an outage of all schedulers."""
+    faults = list_faults(record, "power_loss", call.sent_time, call.answered_time)
+    names = {name for fault in faults for name in fault.names}
+    return (
+        (call.answer.status, "no two clocks agree" in (call.answer.reason or "")) == ("refused", True)
+        and sum(name.startswith("scheduler") for name in names) == SCHEDULER_COUNT
+        and all(execution.node in names for execution in record.executions)
+    )
 
 
 def check_urgent_answers(record):
     for call in record.urgent_calls:
         if call.answered_time > call.sent_time + call.deadline_s:
             yield f"late answer: {call}"
-        elif call.is_feasible and call.answer.status != "granted":
+        elif call.is_feasible and call.answer.status != "granted" and not _is_downtime_unknown(record, call):
             yield f"feasible, but not granted: {call}"
 
 

@@ -38,8 +38,23 @@ class Check:
     def handle_reservation_refusal(self, reservation, error):
         pass
 
+    def handle_window_refusal(self, spec, error):
+        pass
+
+    def handle_window_start(self, window):
+        """There may be no leader."""
+
     def handle_answer(self, entry):
         """`entry` waits no longer. The messages of that commit are not yet delivered."""
+
+    def handle_demotion(self, pilot, node):
+        """`node` was granted to `pilot` by a request, and is about to become reclaimable."""
+
+    def handle_resize_answer(self, request, resource):
+        """`resource` is the pilot of `request` after the answer."""
+
+    def handle_release(self, node):
+        """The user of the request that has `node` gives it back."""
 
     def handle_event(self, event):
         pass

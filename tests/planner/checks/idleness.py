@@ -19,7 +19,22 @@ MIN_LOAN_WINDOW_S = 45.0
 BACKFILL_MARGIN_S = 8.0
 
 
+def _get_kind(node):
+    description = node.description
+    return description.labels, description.slots, description.gpus, description.memory_mb, node.windows
+
+
 class IdlenessCheck(Check):
+    def __init__(self, state):
+        super().__init__(state)
+        self._former_owners = {}  # By node: its latest owner that is no request, unless that was a borrower.
+        self._return_times_s = {}  # By idle node that waits for its pilot: since when.
+
+    def handle_grant(self, node, grant):
+        if not (grant.owner.startswith("urgent:") or node.is_urgent):
+            self._former_owners[node] = None if grant.is_loan else grant.owner
+        self._return_times_s.pop(node, None)
+
     def handle_offer(self, pilot, offer):
         nodes = [self.state.nodes[name] for name in offer.nodes]
         if offer.kind in ("grow", "loan") and not all(map(pilot.can_use, nodes)):
@@ -86,12 +101,37 @@ class IdlenessCheck(Check):
     def _list_unclaimed_nodes(self):
         """Return the idle nodes that no request is about to use."""
         state = self.state
-        nodes = state.list_idle_nodes()
+        held_nodes = {node for owner in state.yielding_owners for node in state.entries[owner].matching_nodes}
+        nodes = [node for node in state.list_idle_nodes() if node not in held_nodes]  # For its next start.
+        for pilot in state.list_running_pilots():
+            waiting_nodes = self._select_nodes_behind_loans(pilot, nodes)
+            nodes = [node for node in nodes if node not in waiting_nodes]
         soon_s = state.now_s + IMMINENT_START_S
         for request in state.pending_requests:
             if request.earliest_start_s <= soon_s and may_be_met(state, request):
                 nodes = [node for node in nodes if node not in request.matching_nodes]
         return nodes
+
+    def _select_nodes_behind_loans(self, pilot, idle_nodes):
+        """Return the former nodes of a shrunk pilot whose maximum is filled by loans of different nodes.
+
+        Each waits for one loan, and no more wait than the pilot lacks.
+        """
+        state = self.state
+        if len(pilot.tasks) < pilot.spec.node_limit:
+            return []
+        loans = [state.nodes[name] for name, tasks in pilot.tasks.items() if tasks.grant.is_loan]
+        missing_count = pilot.spec.nodes - (len(pilot.tasks) - len(loans))
+        nodes = [
+            node
+            for node in idle_nodes
+            if missing_count > 0
+            and self._former_owners.get(node) == pilot.entry.owner
+            and any(_get_kind(loan) != _get_kind(node) for loan in loans)
+            and state.now_s
+            < self._return_times_s.setdefault(node, state.now_s) + state.config.policy.max_loan_s
+        ]
+        return nodes[: min(len(loans), missing_count)]
 
     def _exclude_scarce_nodes(self, nodes):
         """A loan is firm, so it may break a reservation that only some nodes can serve."""
@@ -119,6 +159,9 @@ class IdlenessCheck(Check):
 
     def _can_start(self, job, idle_nodes):
         state, spec = self.state, job.spec
+        idle_nodes = [
+            n for n in idle_nodes if not n.is_closed(state.now_s, spec.walltime_s + BACKFILL_MARGIN_S)
+        ]
         groups = group_nodes([node for node in idle_nodes if node in job.matching_nodes], spec)
         if max(map(len, groups)) < spec.nodes or not self._is_plan_certain():
             return False
@@ -128,7 +171,15 @@ class IdlenessCheck(Check):
         if count_least_available_nodes(state) - spec.nodes < headroom or state.reservations:
             return False
         end_s = state.now_s + spec.walltime_s + BACKFILL_MARGIN_S
-        return job is state.queue[0] or end_s < (state.queue[0].resource.planned_start_time or 0.0)
+        first_entries = state.queue[:1]
+        if (
+            state.config.policy.fair_share_half_life_s
+        ):  # Any user's oldest entry of that priority may be first.
+            peers = [entry for entry in state.queue if entry.spec.priority == state.queue[0].spec.priority]
+            first_entries = [entry for entry in peers if entry.resource.planned_start_time] or peers
+        return all(
+            job is first or end_s < (first.resource.planned_start_time or 0.0) for first in first_entries
+        )
 
     def _list_unfair_shares(self, pilots):
         state = self.state

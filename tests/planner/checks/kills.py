@@ -7,7 +7,7 @@ dry_run:         the answer to a dry run differs from what the same request then
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
 from nodelease.protocol.allocation import Release
 from tests.planner.bounds import may_be_met
@@ -40,7 +40,8 @@ class EmptiedNode:
     recipients: set[str]  # The demands that could use it at `time_s`.
     is_excused: bool = False
     is_overdue: bool = False
-    checked_time_s: float = -math.inf  # The last time at which it was not overdue.
+    # The entries that arrived before it was overdue, while they may still wait for their other nodes.
+    later_entries: set = field(default_factory=set)
 
 
 @dataclass
@@ -78,6 +79,7 @@ class KillCheck(Check):
             t.grant.reclaim_time_s is None and not t.grant.is_loan and self.state.nodes[name].is_usable
             for name, t in pilot.tasks.items()
             if pilot.can_use(self.state.nodes[name])
+            and not self.state.nodes[name].is_closed(self.state.now_s)
         )
         return kept_count < max(pilot.spec.min_nodes, min(pilot.desired_node_count, pilot.spec.node_limit))
 
@@ -86,6 +88,7 @@ class KillCheck(Check):
         entry = pilot.entry
         return (
             not node.is_usable
+            or node.is_closed(self.state.now_s)
             or not entry.is_running
             or entry.resource.end_time - pilot.spec.notice_s <= self.state.now_s + 0.2
             or self.state.count_held_nodes(pilot) > pilot.spec.node_limit
@@ -161,7 +164,7 @@ class KillCheck(Check):
             is_replaced = self._is_exiting(other) and (other.is_slow or node.is_slow)
             emptied.is_excused |= is_replaced and grant.owner in emptied.recipients
         if emptied := self._emptied_nodes.pop(node, None):
-            self._close_emptying(node, emptied, grant.owner)
+            self._close_emptying(node, emptied, node.request.owner if node.request else grant.owner)
 
     def check_end(self):
         for node, emptied in self._emptied_nodes.items():
@@ -182,10 +185,7 @@ class KillCheck(Check):
         if is_for_nobody:
             state.counts["nodes_emptied_without_cause"] += 1
             state.report_violation("kill_for_nobody", detail)
-        elif emptied.is_overdue and not (
-            # An entry that arrived meanwhile may keep the node while it waits for its other nodes.
-            emptied.time_s < state.entries[owner].submit_time_s <= emptied.checked_time_s
-        ):
+        elif emptied.is_overdue and state.entries[owner] not in emptied.later_entries:
             state.report_violation("early_kill", detail)
 
     def _is_excused(self, emptied):
@@ -241,6 +241,7 @@ class KillCheck(Check):
         """A request may have to end before a reservation or another request starts."""
         state = self.state
         times_s = [reservation.spec.start_time for reservation in state.reservations]
+        times_s += (window.start_time for node in request.matching_nodes for window in node.windows)
         others = [other for other in state.pending_requests if other is not request]
         times_s += (time_s for other in others for time_s in (other.earliest_start_s, other.deadline_s))
         starts_s = (time_s - request.spec.walltime_s for time_s in times_s)
@@ -267,7 +268,12 @@ class KillCheck(Check):
                 emptied.is_excused = self._is_excused(emptied)
                 emptied.is_overdue = self._is_start_due(emptied)
                 if not emptied.is_overdue:
-                    emptied.checked_time_s = state.now_s
+                    emptied.later_entries.update(e for e in state.queue if e.submit_time_s > emptied.time_s)
+            emptied.later_entries = {
+                entry
+                for entry in emptied.later_entries
+                if not self._is_start_due(replace(emptied, time_s=entry.submit_time_s))
+            }
         conditions = {}
         for pilot in state.list_running_pilots():
             for name, tasks in pilot.tasks.items():
@@ -299,7 +305,7 @@ class KillCheck(Check):
             )
             and all(t.grant.reclaim_time_s is None for p in state.pilots.values() for t in p.tasks.values())
         )
-        if is_settled:
+        if is_settled and estimate is not None:
             self._dry_runs[request] = DryRun(estimate, [])
 
     def handle_answer(self, entry):

@@ -36,7 +36,7 @@ class OwnershipCheck(Check):
         if not nodes:
             return
         min_count = entry.min_node_count if entry.kind == "urgent" else spec.nodes
-        if not min_count <= len(set(nodes)) == len(nodes) <= spec.nodes:
+        if not (entry.resize or min_count <= len(set(nodes)) == len(nodes) <= spec.nodes):
             state.report_violation("wrong_count", f"{entry.owner} starts on {entry.resource.nodes}")
         if len(group_nodes(nodes, spec)) > 1:
             state.report_violation("wrong_node", f"the nodes of {entry.owner} differ in {spec.same_label}")
@@ -48,7 +48,9 @@ class OwnershipCheck(Check):
             ):
                 state.report_violation("wrong_node", f"{entry.owner} gets {node.name} after {silence_s=:.1f}")
         is_oversized = spec.nodes > len(state.nodes) - state.get_headroom()
-        is_firm = entry.kind == "job" or (entry.kind == "pilot" and spec.min_nodes > 0)
+        is_firm = (
+            not spec.is_preemptible if entry.kind == "job" else entry.kind == "pilot" and spec.min_nodes > 0
+        )
         if entry.user == "root" and is_oversized:
             self._exempt_start_s = state.now_s  # Others may have started before it, in the same commit.
         elif is_firm and state.config.policy.headroom_limits_jobs:
@@ -73,6 +75,9 @@ class OwnershipCheck(Check):
         if isinstance(message, Release):
             self._released_grants.update(message.nodes.items())
 
+    def handle_release(self, node):
+        self._released_grants.add((node.name, node.agent.epoch))
+
     def handle_revoke(self, node, revoke):
         state, agent = self.state, node.agent
         entry = state.entries[agent.owner]
@@ -81,12 +86,18 @@ class OwnershipCheck(Check):
         )
         if is_over or entry.is_cancelled_after_end or (node.name, agent.epoch) in self._released_grants:
             return
-        if node.is_firmly_held:
+        is_preempted = agent.owner in state.yielding_owners or self._is_message_delayed(node)
+        if node.is_firmly_held or (node.is_preemptible and not is_preempted):
             state.report_violation(
                 "firm_revocation",
                 f"{agent.owner} loses {node.name}, which it has until {agent.kill_time_s:.3f}",
             )
-        elif entry.is_running and not node.is_drained and not self._is_message_delayed(node):
+        elif (
+            entry.is_running
+            and not node.is_preemptible
+            and not (node.is_drained or node.is_closed(state.now_s))
+            and not self._is_message_delayed(node)
+        ):
             held_count = sum(n.agent.owner == agent.owner or bool(n.fault) for n in state.nodes.values())
             if held_count <= entry.spec.min_nodes:
                 state.report_violation(

@@ -39,6 +39,7 @@ class PlannedStartCheck(Check):
             self.state.change_times_s["pending_request"] = self.state.now_s
         if entry in self._promises and entry.resource.nodes:
             self._check_start(entry, entry.resource.start_time)
+            del self._promises[entry]  # A preempted job gets a new one.
 
     def check_state(self):
         state = self.state

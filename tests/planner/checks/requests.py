@@ -73,7 +73,10 @@ class RequestCheck(Check):
 
     def _needs_probe(self, node):
         """Only a probe's timeout shows that a silent node must not be in the refusal's count."""
-        return node.fault == "silent" and not node.is_drained and not node.is_firmly_held
+        if node.fault != "silent" or node.is_drained:
+            return False
+        # A silent agent has missed the revocation of a run that has ended.
+        return not (node.is_firmly_held and self.state.entries[node.agent.grant.owner].is_running)
 
     def _must_be_refused(self, request):
         groups = group_nodes(request.matching_nodes, request.spec)
@@ -126,8 +129,12 @@ class RequestCheck(Check):
         state, spec = self.state, reservation.spec
         if state.queue or state.pending_requests:
             return
-        other_count = sum(r.spec.nodes for r in state.reservations if r.end_time_s > state.now_s)
+        others = [r for r in state.reservations if r.end_time_s > state.now_s]
+        other_count = sum(r.spec.nodes for r in others)
         nodes = [node for node in reservation.matching_nodes if node.is_usable and not node.is_firmly_held]
+        start_time_s = max(state.now_s, min(r.spec.start_time for r in (reservation, *others)))
+        duration_s = max(r.end_time_s for r in (reservation, *others)) - start_time_s
+        nodes = [node for node in nodes if not node.is_closed(start_time_s, duration_s)]
         demand = Demand(spec.nodes + other_count + state.get_headroom(), [nodes])
         is_settled = all(
             node.is_usable and node.agent.get_state(state.now_s) != "draining"
@@ -154,7 +161,7 @@ class RequestCheck(Check):
         if reservation not in state.reservations or not self._is_within_reservation(request, reservation):
             return False
         used_count = sum(
-            entry.spec.nodes
+            max(entry.spec.nodes, entry.total_count)
             for entry in state.entries.values()
             if entry.kind == "urgent"
             and entry.user == request.user
@@ -170,6 +177,8 @@ class RequestCheck(Check):
         )
 
     def _is_on_nodes(self, entry):
+        if entry.pilot:
+            return entry.is_running or self._is_on_nodes(entry.pilot)
         agents = (node.agent for node in self.state.nodes.values())
         return any(
             a.grant and a.grant.owner == entry.owner and a.get_state(self.state.now_s) != "clean"
@@ -249,21 +258,34 @@ class RequestCheck(Check):
 
         return self._can_assign(request, request.min_node_count, list_nodes, has_slow=False)
 
+    def _exclude_windows(self, nodes, request):
+        duration_s = request.deadline_s - self.state.now_s + request.spec.walltime_s + COMMIT_MARGIN_S
+        return [node for node in nodes if not node.is_closed(self.state.now_s, duration_s)]
+
+    def _count_needed_nodes(self, request):
+        """A resize keeps its pilot's nodes from its submission, and the pilot is told only afterwards."""
+        if not request.resize:
+            return request.spec.nodes
+        firm_count = sum(node.is_urgent for node in self.state.list_nodes_of(request.pilot.owner))
+        return max(request.spec.nodes, request.total_count - firm_count)
+
     def _can_assign(self, request, node_count, list_nodes, *, has_slow):
         """Return whether `request`, its competitors and the reservations fit on `list_nodes` together."""
         state = self.state
-        own_nodes = list_nodes(request)
+        own_nodes = self._exclude_windows(list_nodes(request), request)
+        if request.resize:  # Its count is without the nodes that its pilot keeps.
+            own_nodes = [node for node in own_nodes if node.agent.owner != request.pilot.owner]
         if len(own_nodes) < node_count:
             return False
         demands = [Demand(node_count, group_nodes(own_nodes, request.spec))]
         for other in state.pending_requests:
             if other is not request and self._is_competitor(other, request):
-                nodes = list_nodes(other)
+                nodes = self._exclude_windows(list_nodes(other), other)
                 if other.spec.priority > request.spec.priority:  # It need not risk a node that is slow.
                     nodes = [node for node in nodes if not self._has_hidden_risk(node)]
                 if not self._can_defer_others(request):
                     nodes = [node for node in nodes if not node.is_firmly_held]
-                demands.append(Demand(other.spec.nodes, group_nodes(nodes, other.spec)))
+                demands.append(Demand(self._count_needed_nodes(other), group_nodes(nodes, other.spec)))
         end_s = request.deadline_s + request.spec.walltime_s + REUSE_MARGIN_S
         for reservation in state.reservations:
             is_concurrent = reservation.spec.start_time < end_s and reservation.end_time_s > state.now_s
@@ -272,7 +294,10 @@ class RequestCheck(Check):
                 nodes = [
                     n
                     for n in reservation.matching_nodes
-                    if n.is_usable and not n.is_slow and not n.is_firmly_held
+                    if n.is_usable
+                    and not n.is_slow
+                    and not n.is_firmly_held
+                    and not n.is_closed(state.now_s, reservation.end_time_s - state.now_s)
                 ]
                 demands.append(Demand(reservation.spec.nodes, [nodes]))
         # A pilot may lose any node of a label's value before that value turns out to have a slow node.
@@ -282,14 +307,16 @@ class RequestCheck(Check):
             state, lambda node: has_slow or not (node.is_slow or node in risky_nodes)
         )
         for other in state.pending_requests:
-            if other.spec.priority >= request.spec.priority and not self._is_competitor(other, request):
+            is_peer = other is not request and other.spec.priority >= request.spec.priority
+            if is_peer and not self._is_competitor(other, request) and may_be_met(state, other):
                 self._deduct_later_victims(limits, request, other)
+        for reservation in state.reservations:
+            if reservation.spec.start_time >= end_s:
+                self._deduct_later_victims(limits, request, reservation)
         return can_assign(demands, limits)
 
     def _deduct_later_victims(self, limits, request, other):
         """A pilot may decline a node that it has lost. It then keeps the one that `other` needs later."""
-        if other is request or not may_be_met(self.state, other):
-            return
         other_nodes = [n for n in other.matching_nodes if n.is_usable and not (n.is_firmly_held or n.is_slow)]
         requests = [r for r in self.state.pending_requests if r is not request]
         count = sum(r.spec.nodes for r in (*requests, *self.state.reservations))
@@ -312,7 +339,10 @@ class RequestCheck(Check):
             return False
         end_s = request.deadline_s + request.spec.walltime_s + margin_s
         # A short deadline waits neither behind a long one nor behind a later advance notice.
-        if other.spec.priority > request.spec.priority or not self._can_defer_others(request):
+        # After `request`, `other` may no longer fit before a maintenance window.
+        duration_s = end_s - state.now_s + other.spec.walltime_s + COMMIT_MARGIN_S
+        has_window = any(node.is_closed(state.now_s, duration_s) for node in other.matching_nodes)
+        if other.spec.priority > request.spec.priority or has_window or not self._can_defer_others(request):
             return end_s > other.earliest_start_s
         return end_s > other.deadline_s
 

@@ -11,13 +11,12 @@ Cause: `_is_timeout_unproven` in agent/fence.py holds only if the agent was late
 
 import contextlib
 import fcntl
-import subprocess
 import sys
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from _helpers import find_descendants, list_children
+from _helpers import block_supervisor
 from support import (
     NO_HEADROOM,
     Result,
@@ -31,27 +30,6 @@ from support import (
 
 WALLTIME_S, MIN_REMAINING_S = 8, 3
 SCRIPT = "echo started >> starts; flock -s lock true; echo done >> completions"
-TRACER = """
-import ctypes, os, sys
-PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_ALL = 0x4206, 0x4207, 0x40000000
-for thread_id in map(int, os.listdir(f"/proc/{sys.argv[1]}/task")):
-    for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):
-        assert ctypes.CDLL(None).ptrace(request, thread_id, None, None) == 0
-print("attached", flush=True)
-try:
-    while True:
-        os.waitpid(-1, WAIT_ALL)
-except ChildProcessError:
-    pass
-"""
-
-
-def block_init(cluster, stack):
-    init_pids = find_descendants(cluster.get_pid("node0001"), "nodelease-super")
-    command = [sys.executable, "-c", TRACER, str(next(filter(list_children, init_pids)))]
-    tracer = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
-    stack.callback(tracer.kill)
-    require_setup(tracer.stdout.readline(), "ptrace failed")
 
 
 def run_job(*, is_init_blocked):
@@ -63,7 +41,7 @@ def run_job(*, is_init_blocked):
             wait_until(lambda: read_words("starts"), "the command started")
             time.sleep(1)
             if is_init_blocked:
-                block_init(cluster, stack)
+                stack.enter_context(block_supervisor(cluster.get_pid("node0001")))
         wait_until(lambda: read_words("completions"), "the command ended")
         remaining_s = client.get_job("job").start_time + WALLTIME_S - time.time()
         require_setup(remaining_s > MIN_REMAINING_S, f"the command ended with only {remaining_s=:.1f}")

@@ -14,8 +14,8 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from _helpers import find_descendants, pause_processes
-from support import Result, require_control, run_reproduction, start_cluster, wait_until
+from _helpers import block_supervisor
+from support import Result, require_control, require_setup, run_reproduction, start_cluster
 
 DEADLINE_S = 4
 
@@ -24,11 +24,11 @@ def check_status(node_count):
     with start_cluster(node_count) as cluster:
         client = cluster.client
         agent_pid = cluster.get_pid(client.list_nodes()[0].name)
-        pids = wait_until(lambda: find_descendants(agent_pid, "nodelease-super"), "the node had an init")
         options = {"id": "scan", "nodes": node_count, "deadline_s": DEADLINE_S, "walltime_s": 60}
-        with pause_processes(pids):
+        with block_supervisor(agent_pid):
             answer = client.request_urgent(["touch", "started"], is_once=True, **options)
             time.sleep(DEADLINE_S + 1)
+            require_setup(not Path("started").exists(), "the command started in the pause")
         shown, has_started = client.wait_for_urgent("scan", timeout_s=30), Path("started").exists()
         return Result(
             has_started or "granted" not in (answer.status, shown.status),

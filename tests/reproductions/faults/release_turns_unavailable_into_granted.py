@@ -13,17 +13,16 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from _helpers import find_descendants, pause_processes
-from support import Result, require_control, require_setup, run_reproduction, start_cluster, wait_until
+from _helpers import block_supervisor
+from support import Result, require_control, require_setup, run_reproduction, start_cluster
 
 
 def check_status(is_released):
     with start_cluster(1) as cluster:
         client = cluster.client
         agent_pid = cluster.get_pid(client.list_nodes()[0].name)
-        pids = wait_until(lambda: find_descendants(agent_pid, "nodelease-super"), "the node had an init")
         options = {"id": "scan", "nodes": 1, "deadline_s": 3, "walltime_s": 60}
-        with pause_processes(pids):
+        with block_supervisor(agent_pid):
             answer = client.request_urgent(["touch", "started"], **options)
             require_setup(answer.status == "unavailable", f"the answer is {answer.status}")
             if is_released:

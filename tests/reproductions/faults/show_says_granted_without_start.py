@@ -10,24 +10,25 @@ Cause: only `wait_for_answer` in scheduler/api/urgent_answer.py looks at the ran
     scheduler/views.py derives `granted` from the commit alone.
 """
 
+import contextlib
 import sys
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from _helpers import find_descendants, pause_processes
-from support import Result, require_control, run_reproduction, start_cluster, wait_until
+from _helpers import block_supervisor
+from support import Result, require_control, require_setup, run_reproduction, start_cluster
 
 
 def check_status(is_paused):
     with start_cluster(1) as cluster:
         client = cluster.client
         agent_pid = cluster.get_pid(client.list_nodes()[0].name)
-        pids = wait_until(lambda: find_descendants(agent_pid, "nodelease-super"), "the node had an init")
         options = {"id": "scan", "nodes": 1, "deadline_s": 3, "walltime_s": 60}
-        with pause_processes(pids if is_paused else []):
+        with block_supervisor(agent_pid) if is_paused else contextlib.nullcontext():
             answer = client.request_urgent(["touch", "started"], **options)
             time.sleep(1)
+            require_setup(not (is_paused and Path("started").exists()), "the command started in the pause")
         shown = client.wait_for_urgent("scan", timeout_s=30)
         retry, has_started = client.request_urgent(["touch", "started"], **options), Path("started").exists()
         return Result(

@@ -8,7 +8,8 @@ from nodelease.config import Timeouts
 from nodelease.pilot.queue.records import Ended, Record, Withdrawn
 from nodelease.protocol.clock import MAX_CLOCK_DRIFT
 from nodelease.protocol.node import Grant, NodeReport, RenewNode
-from nodelease.protocol.tasks import Task
+from nodelease.protocol.resources import PilotSpec, UrgentRequest
+from nodelease.protocol.tasks import Task, TaskSpec
 from tests.simulation.faults.event_loop import EventLoop, Machine
 from tests.simulation.faults.evidence import Execution, ViolationError
 from tests.simulation.faults.ledger_checker import GrantKey, LedgerChecker
@@ -25,13 +26,16 @@ class Checker:
     ) -> None:
         self.counts: Counter[str] = Counter()  # How often each situation occurred.
         self.occupants: dict[str, list[Execution]] = defaultdict(list)  # By node; the processes that exist.
-        self.ledger = LedgerChecker(loop, self.counts, self.occupants)
+        self.ledger = LedgerChecker(loop, self.counts, self.occupants, timeouts.return_margin_s)
         self.runs = RunChecker(loop, self.counts, self.ledger, has_node_faults=allows_lost_attempts)
         self.results: dict[str, Task] = {}  # As clients saw them, by task key.
+        self.attach_times_s: dict[GrantKey, float] = {}  # When a pilot first learned that it can start tasks.
         self._loop, self._timeouts, self._allows_lost_attempts = loop, timeouts, allows_lost_attempts
         self._are_pilots_healthy = are_pilots_healthy  # Only a pilot renews a lease in a notice period.
         self._executions: dict[str, list[Execution]] = defaultdict(list)  # By key.
         self._attempts: dict[TaskKey, list[Execution]] = defaultdict(list)
+        self._pilot_specs: dict[str, PilotSpec] = {}  # By owner, as is the next.
+        self._task_specs: dict[str, list[TaskSpec]] = defaultdict(list)  # In the order of their ids.
         self._declared_lost: set[Execution] = set()
         self._end_times_s: dict[GrantKey, float] = {}  # On the agent's clock, from the first Grant.
         self._true_end_times_s: dict[GrantKey, float] = {}
@@ -71,8 +75,44 @@ class Checker:
                 raise ViolationError("one_attempt", f"{execution} started beside or after {earlier}")
         self._attempts[execution.owner, execution.attempt_id.task_id].append(execution)
 
+    def record_submission(self, pilot: PilotSpec, specs: list[TaskSpec]) -> None:
+        self._pilot_specs[f"pilot:{pilot.name}"] = pilot
+        self._task_specs[f"pilot:{pilot.name}"] += specs
+
+    def record_victim(self, pilot: str, task_id: int) -> None:
+        """A pilot has sent a preemption. Under faults, it may not know that the beneficiary has started."""
+        specs = self._task_specs[f"pilot:{pilot}"]
+        keys = [
+            each.command[0] for each in specs if each.preempt and each.priority > specs[task_id - 1].priority
+        ]
+        if self._are_pilots_healthy:
+            keys = [key for key in keys if not any(each.is_running for each in self._executions[key])]
+            keys = [key for key in keys if key not in self.results]
+        if not keys:
+            raise ViolationError("preemption", f"{pilot} preempts {task_id=} for no waiting task")
+
+    def record_preemption(self, execution: Execution) -> None:
+        self.counts["preemptions"] += 1
+        execution.preempted_until_s = self._loop.now_s + self._pilot_specs[execution.owner].notice_s
+
+    def check_pilot_grant(self, request: UrgentRequest, deadline_s: float) -> None:
+        """Only a node with a fault is excused, and never all of them."""
+        grants = self.ledger.pilot_grants[f"urgent:{request.id}"]
+        late_grants = [key for key in grants if self.attach_times_s.get(key, math.inf) > deadline_s]
+        unexcused_grants = [key for key in late_grants if key not in self.ledger.abandoned_grants]
+        if (
+            not set(request.nodes) <= {name for name, _ in grants}
+            or len(request.nodes) < request.requested_node_count
+            or len(late_grants) == len(grants)
+            or (unexcused_grants and not self._allows_lost_attempts)
+        ):
+            raise ViolationError(
+                "granted_pilot", f"{request} has {grants=} and {late_grants=} at {deadline_s=}"
+            )
+
     def record_renewal(self, machine: Machine, renewal: RenewNode) -> None:
         """A pilot that learns of a fence counts on this bound."""
+        self.ledger.windows.record_renewal(machine.name, renewal.epoch, self._loop.now_s)
         fence_time_s = self.ledger.fence_times_s.get((machine.name, renewal.epoch), math.inf)
         renewed_time_s = machine.get_true_time_s(renewal.lease_until_s - self._timeouts.node_lease_s)
         if renewed_time_s > fence_time_s + self._timeouts.authority_timeout_s * (1 + MAX_CLOCK_DRIFT):
@@ -87,6 +127,7 @@ class Checker:
         return_time_s = self.ledger.return_times_s.get(key)
         if return_time_s is not None and self._loop.now_s > return_time_s:
             raise ViolationError("loan_return", f"{execution} ran after {return_time_s=}")
+        self.ledger.windows.record_stop(execution, self.ledger.grant_times_s[key], self._loop.now_s)
         # Once a committed revocation is due, the lease carries it out if no Revoke arrives.
         is_due = self._loop.now_s >= self.ledger.signal_times_s[key]
         if execution.signal_kind == "lost" and not (self._allows_lost_attempts or is_due):
@@ -96,6 +137,7 @@ class Checker:
         is_killed = execution.signal_kind == "reclaimed" and execution.kill_kind in ("reclaimed", "lost")
         if is_killed and self._are_pilots_healthy:
             kill_time_s = min(self.ledger.kill_times_s[key], self._true_end_times_s[key])
+            kill_time_s = min(kill_time_s, execution.preempted_until_s or math.inf)
             if self._loop.now_s < kill_time_s - MAX_CLOCK_JUMP_S:
                 raise ViolationError("notice_period", f"{execution} was killed before {kill_time_s=}")
 
@@ -106,6 +148,10 @@ class Checker:
         """Check the times that `grant` permits, which a delay or a pause could make the real ones."""
         key = (machine.name, grant.epoch)
         margin_s = self._timeouts.return_margin_s if grant.is_loan else 0.0
+        if grant.replaces_end and key in self.ledger.window_grants:
+            # Each delivery can have another time, and the agent applies one of them.
+            end_time_s = grant.end_by_s - ORDERLY_END_LEAD_S
+            self._end_times_s[key] = min(end_time_s, self._end_times_s.get(key, math.inf))
         self._end_times_s.setdefault(key, grant.end_by_s - margin_s - ORDERLY_END_LEAD_S)
         self._true_end_times_s[key] = machine.get_true_time_s(self._end_times_s[key])
         return_time_s = self.ledger.return_times_s.get(key, math.inf)

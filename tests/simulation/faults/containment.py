@@ -13,6 +13,7 @@ from nodelease.agent.effects import (
     CloseContainment,
     KillAttempt,
     OpenContainment,
+    PreemptAttempt,
     SignalProcesses,
     StartProcess,
 )
@@ -30,7 +31,7 @@ MAX_START_DELAY_S = 0.2  # Of a step server, and of a rank until its MPI_Init.
 MAX_INIT_STALL_S = 30.0
 STEP_TASK_ID = 2
 
-InitCommand = StartProcess | KillAttempt | SignalProcesses | CloseContainment | CheckExits
+InitCommand = StartProcess | KillAttempt | SignalProcesses | PreemptAttempt | CloseContainment | CheckExits
 Spool = dict[tuple[int, AttemptId], tuple[str, Outcome]]  # By epoch and attempt: (queue id, outcome).
 
 
@@ -126,14 +127,21 @@ class Containment:
                 self._kill_process(execution, command.kind)
         elif isinstance(command, SignalProcesses):
             for execution in self._executions.values():
-                execution.signal_kind = execution.signal_kind or "reclaimed"
-                if parse_argv(execution.command.argv).exits_on_signal:
-                    self._loop.call_later(0.01, partial(self.exit_process, execution, 0))
+                self._signal_process(execution)
+        elif isinstance(command, PreemptAttempt):
+            if (execution := self._executions.get(command.attempt_id)) and execution.is_running:
+                self._site.checker.record_preemption(execution)
+                self._signal_process(execution)
         else:
             self._is_closing = True
             for execution in self._executions.values():
                 self._kill_process(execution, command.kind)
             self._end_if_empty()
+
+    def _signal_process(self, execution: Execution) -> None:
+        execution.signal_kind = execution.signal_kind or "reclaimed"
+        if parse_argv(execution.command.argv).exits_on_signal:
+            self._loop.call_later(0.01, partial(self.exit_process, execution, 0))
 
     def _start_process(self, start: StartProcess) -> None:
         self._owner = start.command.environment.get("NODELEASE_OWNER", self._owner)
@@ -247,6 +255,7 @@ class Containment:
                 execution.signal_kind or "exited",
                 execution.exit_code,
                 self._loop.now_s - execution.start_time_s,
+                is_preempted=execution.preempted_until_s is not None,
             )
             if self.grant.queue_id:
                 self._spool[outcome.epoch, outcome.attempt_id] = (self.grant.queue_id, outcome)

@@ -31,6 +31,7 @@ class Execution:
     signal_kind: OutcomeKind | None = None  # Why it was first signalled.
     kill_kind: OutcomeKind | None = None  # Why it got SIGKILL.
     is_auxiliary: bool = False  # A step server or a step.
+    preempted_until_s: float | None = None  # The end of a preemption's notice period.
 
     @property
     def is_running(self) -> bool:

@@ -14,19 +14,27 @@ from nodelease.scheduler.records import (
     NodeRecord,
     NodeSetRecord,
     OfferRecord,
+    PilotRecord,
+    RunRecord,
     decode_records,
     encode_record,
 )
 from tests.simulation.faults.event_loop import EventLoop
 from tests.simulation.faults.evidence import Execution, ViolationError
+from tests.simulation.faults.window_checker import WindowChecker
 
 GrantKey = tuple[str, int]  # (node, epoch)
 
 
 class LedgerChecker:
     def __init__(
-        self, loop: EventLoop, counts: Counter[str], occupants: Mapping[str, list[Execution]]
+        self,
+        loop: EventLoop,
+        counts: Counter[str],
+        occupants: Mapping[str, list[Execution]],
+        return_margin_s: float,
     ) -> None:
+        self._return_margin_s = return_margin_s
         self.owners: dict[GrantKey, str] = {}  # Every committed grant.
         self.grant_times_s: dict[GrantKey, float] = {}
         self.fence_times_s: dict[GrantKey, float] = {}
@@ -43,8 +51,15 @@ class LedgerChecker:
         self.lost_nodes: dict[str, set[str]] = defaultdict(
             set
         )  # By owner: those that its events name as lost.
+        self.pilot_grants: dict[str, set[GrantKey]] = defaultdict(set)  # By the request that made them firm.
+        self.released_grants: set[GrantKey] = set()  # Of commands, given back by their users.
+        self.window_grants: set[GrantKey] = set()  # Of pilots, committed until a maintenance window.
+        self.preemption_counts = Counter[str]()  # By job.
+        self.preempted_grants: set[GrantKey] = set()
+        self._records: dict[str, PilotRecord | RunRecord] = {}  # By owner.
         self.values: dict[str, bytes] = {}  # What a load must yield, by the keys of the records.
         self.stored_nodes: dict[str, NodeRecord] = {}  # What it must yield of each node.
+        self.windows = WindowChecker(counts)
         self._loop, self._counts, self._occupants = loop, counts, occupants
         self._nodes: dict[str, NodeRecord] = {}
         self._latest_grants: dict[str, GrantKey] = {}  # By node.
@@ -58,10 +73,18 @@ class LedgerChecker:
         """Take the changes before `BatchLog`. `cluster_offset_s` is cluster time minus true time."""
         for key in deleted_keys:
             self.values.pop(key, None)
+            self.windows.record_deletion(key, self._loop.now_s)
             self.stored_nodes.pop(key.removeprefix(NODE_PREFIX), None)
         rewritten_keys = puts.keys() & self.values.keys()
         self.values |= {key: value for key, value in puts.items() if key.startswith(LOADED_PREFIX)}
-        for record in decode_records(puts):
+        self.windows.record_commit(records := decode_records(puts), self._loop.now_s, cluster_offset_s)
+        previous_records, previous_nodes = dict(self._records), dict(self._nodes)
+        self._records |= {record.owner: record for record in records if isinstance(record, RunRecord)}
+        self._records |= {f"pilot:{r.spec.name}": r for r in records if isinstance(r, PilotRecord)}
+        for record in records:
+            if isinstance(record, EventRecord) and record.kind == "preempted":
+                self._record_preemption(record, previous_records)
+        for record in records:
             self._loop.log("store", record)
             if isinstance(record, NodeRecord):
                 self._record_node(record, cluster_offset_s)
@@ -72,6 +95,24 @@ class LedgerChecker:
                 self._record_confirmation(record)
             elif isinstance(record, EventRecord) and record.kind in ("lost", "restarted"):
                 self.lost_nodes[record.owner or ""].update(record.nodes)
+        for name, previous in previous_nodes.items():
+            if previous.request and (node := self._nodes[name]).epoch == previous.epoch and not node.request:
+                self._check_demotion(previous)
+
+    def _record_preemption(
+        self, event: EventRecord, previous_records: Mapping[str, PilotRecord | RunRecord]
+    ) -> None:
+        owner, request_owner = event.owner or "", event.detail.removeprefix("for ")
+        request = previous_records.get(request_owner) or self._records[request_owner]
+        if not self._records[owner].spec.is_preemptible or request.state not in ("starting", "running"):
+            raise ViolationError("job_preemption", f"{event} serves {request}")
+        self._counts["preempted_jobs"] += 1
+        self.preemption_counts[owner] += 1
+        self.preempted_grants.update(self._latest_grants[name] for name in event.nodes)
+
+    def _check_demotion(self, previous: NodeRecord) -> None:
+        if self._is_still_firm(previous):
+            raise ViolationError("firm_pilot", f"{previous} has become reclaimable")
 
     def record_pilot_message(self, message: PilotToScheduler) -> None:
         if isinstance(message, Release):
@@ -116,6 +157,12 @@ class LedgerChecker:
         if record.owner is not None:
             self.owners[key], self._latest_grants[record.name] = record.owner, key
             self.boot_ids[key] = record.boot_id
+            window_start_s = record.end_time_s + self._return_margin_s
+            is_reclaimable = record.owner.startswith("pilot:") and not (record.loan_id or record.request)
+            if is_reclaimable and self.windows.has_start_time(record.name, window_start_s):
+                self.window_grants.add(key)
+            if record.request is not None:
+                self.pilot_grants[record.request].add(key)
             self.grant_times_s.setdefault(key, self._loop.now_s)
         elif (revoked := self._latest_grants.get(record.name)) is not None:
             self.fence_times_s.setdefault(revoked, self._loop.now_s)
@@ -125,6 +172,12 @@ class LedgerChecker:
         if record.loan_id is not None and (previous is None or previous.loan_id != record.loan_id):
             self._counts["loan_extensions" if key in self.return_times_s else "loaned_nodes"] += 1
             self.return_times_s[key] = record.end_time_s - cluster_offset_s
+
+    def _is_still_firm(self, previous: NodeRecord) -> bool:
+        """Return False if its request is refused, or its pilot has shrunk to its other firm nodes."""
+        request, pilot = self._records[previous.request or ""], self._records[previous.owner or ""]
+        count = sum(node.owner == previous.owner and bool(node.request) for node in self._nodes.values())
+        return (bool(request.nodes) or request.state == "starting") and count < pilot.spec.nodes
 
     def _check_firm_ownership(self, previous: NodeRecord, record: NodeRecord) -> None:
         """A loan and a running command keep their end time, unless their owner or their node gives up."""
@@ -137,8 +190,12 @@ class LedgerChecker:
             or previous.owner in self.cancelled_owners
             or previous.boot_id in self.dead_boot_ids
             or (previous.name, previous.epoch) in self.abandoned_grants
+            or (previous.name, previous.epoch) in self.released_grants
+            or (previous.name, previous.epoch) in self.preempted_grants
         ):
             return
+        if previous.request is not None and self._is_still_firm(previous):
+            raise ViolationError("firm_pilot", f"{record} follows {previous}")
         if previous.loan_id is not None:
             raise ViolationError("firm_loan", f"{record} follows {previous}")
         for execution in self._occupants[record.name]:

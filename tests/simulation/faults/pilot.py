@@ -12,7 +12,7 @@ from nodelease.pilot.driver import PilotDriver
 from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.queue.records import Record
 from nodelease.protocol.allocation import Accept, OfferOutcome, PilotHello, PilotToScheduler, SchedulerToPilot
-from nodelease.protocol.attempts import AgentToPilot
+from nodelease.protocol.attempts import AgentToPilot, Attached, Cancel
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.protocol.service_host import PilotProcess as PilotId
 from nodelease.transport.connection import Connection, Handler
@@ -81,6 +81,8 @@ class PilotProcess(Process, PilotDriver):
 
     def _apply_effect(self, effect: Send | Connect) -> None:
         if isinstance(effect, Send):
+            if isinstance(effect.message, Cancel) and effect.message.notice_s is not None:
+                self._site.checker.record_victim(self.pilot_id.name, effect.message.attempt_id.task_id)
             if connection := self._connections.get(effect.node):
                 connection.send(effect.message)
         elif effect.address is not None and effect.node not in self._dialed_nodes:
@@ -122,6 +124,10 @@ class PilotProcess(Process, PilotDriver):
         self._handle_agent_connection(connection.peer.name, is_open=False)
 
     def _handle_agent(self, connection: Connection, message: AgentToPilot) -> None:
+        if isinstance(message, Attached) and message.state == "active":
+            self._site.checker.attach_times_s.setdefault(
+                (connection.peer.name, message.epoch), self._site.loop.now_s
+            )
         self._handle_agent_message(connection.peer.name, message)
 
     async def _acquire_writer(self, key: str) -> Writer:

@@ -1,11 +1,14 @@
 """A user who keeps one pilot running until its tasks have ended, and then stops it."""
 
+import contextlib
 from functools import partial
+from random import Random
 
 from nodelease.pilot import views
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.queue import selections, submissions
 from nodelease.pilot.queue.validation import validate_submission
+from nodelease.protocol.errors import ConflictError
 from nodelease.protocol.resources import PilotResize, PilotSpec, PilotState
 from nodelease.protocol.tasks import Receipt, Submission, Task, TaskSelection, TaskSpec
 from nodelease.scheduler.core import Scheduler
@@ -14,6 +17,7 @@ from tests.simulation.faults.commands import draw_argv
 from tests.simulation.faults.evidence import ViolationError
 
 MAX_BACKLOG_TASKS = 16
+PRIORITY_PROBABILITY = 0.4  # That a pilot's tasks have priorities, and some of them `preempt`.
 
 
 class PilotUser:
@@ -22,6 +26,8 @@ class PilotUser:
         self._client, self._spec, self._name, self._end_time_s = client, spec, spec.name, end_time_s
         self._loop, self._random, self._checker = client.loop, client.loop.random, client.site.checker
         self._secret = self._random.randbytes(16)
+        self._priority_random = Random(self._secret)
+        self._priorities = (0, 0, 1, 2) if self._priority_random.random() < PRIORITY_PROBABILITY else (0,)
         self._tasks: dict[int, TaskSpec] = {}  # The accepted ones, by id.
         self._cancelled_ids: set[int] = set()
         self._unfinished_ids: list[int] = []
@@ -36,7 +42,7 @@ class PilotUser:
         while self._loop.now_s < self._end_time_s or self._unfinished_ids:
             self._state = await client.call_scheduler(self._get_state)
             if self._state in (None, "stopping", "ended"):
-                self._state = await client.call_scheduler(self._submit_pilot)
+                self._state = await self._start_pilot()
             if self._loop.now_s < self._end_time_s:
                 await self._send_random_request()
             await client.sleep(POLL_INTERVAL_S)
@@ -56,9 +62,7 @@ class PilotUser:
             await client.call_pilot(self._name, partial(_cancel_task, task_id))
         elif draw > 0.92:
             resize = PilotResize(max_nodes=random.randint(1, self._spec.node_limit))
-            await client.call_scheduler(
-                lambda s, now_s: s.resize_pilot(s.get_pilot(self._name), resize, now_s, is_admin=True)
-            )
+            await client.call_scheduler(partial(self._resize_pilot, resize))
         elif draw > 0.91:
             await client.call_scheduler(partial(stop_pilot, client, self._name))
         elif draw > 0.85 and (last_id := self._find_purgeable_id()):
@@ -82,9 +86,12 @@ class PilotUser:
                 estimate_s=random.choice((None, duration_s, duration_s / 4)),
                 retries=random.choice((0, 0, 1)),
                 slots=random.choice((1, 1, 1, 2)),
+                priority=(priority := self._priority_random.choice(self._priorities)),
+                preempt=priority > 0 and self._priority_random.random() < 0.7,
             )
             for task_id in range(task_count + 1, task_count + random.randint(2, 15))
         ]
+        self._checker.record_submission(self._spec, specs)
         submission = Submission(key=str(task_count), tasks=specs)
         receipt = await self._client.call_pilot(self._name, partial(_submit_tasks, submission))
         self._tasks.update(zip((first for first, _ in receipt.id_ranges), specs, strict=True))
@@ -102,6 +109,13 @@ class PilotUser:
             self._checker.record_task(
                 spec.command[0], task, retries=spec.retries, is_cancel_requested=is_cancel_requested
             )
+
+    async def _start_pilot(self) -> PilotState | None:
+        return await self._client.call_scheduler(self._submit_pilot)
+
+    def _resize_pilot(self, resize: PilotResize, scheduler: Scheduler, now_s: float) -> None:
+        with contextlib.suppress(ConflictError):  # It has ended, or an urgent resize is pending.
+            scheduler.resize_pilot(scheduler.get_pilot(self._name), resize, now_s, is_admin=True)
 
     def _submit_pilot(self, scheduler: Scheduler, now_s: float) -> PilotState:
         return scheduler.submit_pilot(self._spec, USER, self._secret, now_s, is_admin=True).record.state

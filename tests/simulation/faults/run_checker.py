@@ -28,6 +28,7 @@ class RunChecker:
         self._executions: dict[StartKey, list[Execution]] = defaultdict(list)
         self._steps: dict[GrantKey, list[Execution]] = defaultdict(list)
         self._answers: dict[StartKey, list[str]] = {}  # The granted nodes; none for a refusal.
+        self.released_nodes: dict[StartKey, set[str]] = defaultdict(set)
         self._granted_owners: set[str] = set()
         self._walltimes_s: dict[StartKey, float] = {}  # Of the latest acknowledged extension.
         self._fault_end_times_s: dict[str, float] = defaultdict(lambda: -math.inf)  # By machine.
@@ -70,7 +71,10 @@ class RunChecker:
     def _check_restart(self, execution: Execution, owner: str, restart_count: int) -> None:
         self._counts["restarted_ranks"] += 1
         lost_nodes = self._ledger.lost_nodes[owner]
-        if restart_count > self.specs[owner].restarts or not lost_nodes or not self._has_node_faults:
+        loss_count = restart_count - self._ledger.preemption_counts[owner]
+        if loss_count > self.specs[owner].restarts or (
+            loss_count > 0 and not (lost_nodes and self._has_node_faults)
+        ):
             raise ViolationError("restart", f"{execution} has {restart_count=} after {lost_nodes=}")
         for earlier in self._executions[owner, restart_count - 1]:
             if earlier.is_running and earlier.node not in lost_nodes:
@@ -148,7 +152,9 @@ class RunChecker:
         if (
             self._answers.setdefault(key, run.nodes) != run.nodes
             or any(execution.node not in run.nodes for execution in executions)
-            or 0 < len(set(run.nodes)) < min_node_count
+            or 0
+            < len(set(run.nodes))
+            < min_node_count - sum(len(self.released_nodes[owner, n]) for n in range(run.restart_count))
         ):
             raise ViolationError(
                 "final_answer", f"{run} follows nodes={self._answers[key]} and {list(map(str, executions))}"
@@ -164,7 +170,8 @@ class RunChecker:
                 raise ViolationError("final_answer", f"{request} was granted before")
             return
         self._granted_owners.add(owner)
-        names = [rank.node for rank in request.ranks if rank.state == "starting"]
+        released_nodes = self.released_nodes[owner, 0]  # The answer does not wait for their start reports.
+        names = [r.node for r in request.ranks if r.state == "starting" and r.node not in released_nodes]
         if names and not self._has_node_faults:
             raise ViolationError("granted_start", f"{owner} is granted, but has not started on {names}")
 
@@ -189,7 +196,10 @@ class RunChecker:
                 duration_s = min(execution.stop_time_s, self._loop.now_s) - execution.start_time_s
                 if duration_s < self._walltimes_s[key] - MAX_WALLTIME_LOSS_S and execution.kill_kind:
                     raise ViolationError("true_extension", f"{execution} has timed out after {duration_s=}")
-        if run.state == "succeeded" and any(rank.exit_code != 0 for rank in run.ranks):
+        released_nodes = self.released_nodes[key]
+        if run.state == "succeeded" and any(
+            r.exit_code != 0 for r in run.ranks if r.node not in released_nodes
+        ):
             raise ViolationError("true_result", f"{key} has succeeded with {run.ranks}")
 
     def check_supervision_delays(self) -> None:

@@ -16,14 +16,17 @@ from nodelease.scheduler.views import LedgerView
 from tests.simulation.faults.client import POLL_INTERVAL_S, USER, Client
 from tests.simulation.faults.step_user import send_steps
 
-CANCEL_PROBABILITY = 0.01  # For each poll, as are the next two.
+CANCEL_PROBABILITY = 0.01  # For each poll, as are the next three.
 EXTEND_PROBABILITY = 0.1
 STEP_PROBABILITY = 0.3
+RELEASE_PROBABILITY = 0.2
 EXTENSION_S = 5.0
 
 
 class RunUser:
-    def __init__(self, client: Client, spec: UrgentSpec | JobSpec, end_time_s: float) -> None:
+    def __init__(
+        self, client: Client, spec: UrgentSpec | JobSpec, end_time_s: float, *, releases_nodes: bool = False
+    ) -> None:
         """The run may be cancelled or extended until `end_time_s`."""
         self.spec = spec
         self.owner = format_owner("urgent" if isinstance(spec, UrgentSpec) else "job", spec.id)
@@ -31,7 +34,7 @@ class RunUser:
         self.response: Run | None = None  # The latest.
         self.sent_time_s = self.ended_time_s = math.inf
         self._clock_id, self._secret = 0, client.loop.random.randbytes(16)
-        self._client, self._end_time_s = client, end_time_s
+        self._client, self._end_time_s, self._releases_nodes = client, end_time_s, releases_nodes
         self._loop, self._checker = client.loop, client.site.checker
         self._extension_s: float | None = None  # The walltime that it asks for until it has an answer.
         self._checker.runs.specs[self.owner] = spec
@@ -95,4 +98,10 @@ class RunUser:
         if draw < CANCEL_PROBABILITY:
             self._checker.ledger.cancelled_owners.add(self.owner)
             scheduler.cancel_run(run, now_s)
+        elif self._releases_nodes and draw < RELEASE_PROBABILITY and len(run.ranks) > 1:
+            node = run.nodes[max(run.ranks)]
+            self._checker.counts["released_ranks"] += 1
+            self._checker.ledger.released_grants.add((node.name, node.state.epoch))
+            self._checker.runs.released_nodes[self.owner, run.record.restart_count].add(node.name)
+            scheduler.release_nodes(run, [node.name], now_s)
         return LedgerView(scheduler.ledger, 0.0).build_run(run)

@@ -19,6 +19,8 @@ from tests.simulation.faults.site import Site
 from tests.simulation.faults.store import Store
 from tests.simulation.faults.workload import Workload
 
+FIRST_MAINTENANCE_SEED = 10**9  # From it on, seeds also have maintenance windows.
+FIRST_URGENT_WORK_SEED = 2 * 10**9  # From it on: urgent pilots, preemptible jobs and partial releases.
 STARTUP_S = 1.0
 HEAL_TIME_S = 40.0
 SETTLING_S = 16.0  # After it, every connection and process that a fault left behind has ended.
@@ -104,7 +106,15 @@ def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> See
             patch.multiple(table, **TABLE_LIMITS),
         ):
             # Long worlds leave fewer feasible requests to check, so only some seeds have them.
-            _run_phases(cluster, profile, has_workers=seed % 4 == 1, has_long_worlds=seed % 5 < 2)
+            _run_phases(
+                cluster,
+                profile,
+                has_workers=seed % 4 == 1,
+                has_long_worlds=seed % 5 < 2,
+                has_maintenance=seed >= FIRST_MAINTENANCE_SEED
+                and (seed < FIRST_URGENT_WORK_SEED or seed % 9 < 2),
+                has_urgent_work=seed >= FIRST_URGENT_WORK_SEED,
+            )
     except ViolationError as error:
         failed_check, detail = error.check, str(error)
     except Exception:
@@ -113,12 +123,20 @@ def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> See
     return SeedResult(seed, profile, failed_check, detail, loop.now_s, checker.counts)
 
 
-def _run_phases(cluster: Cluster, profile: Profile, *, has_workers: bool, has_long_worlds: bool) -> None:
+def _run_phases(
+    cluster: Cluster,
+    profile: Profile,
+    *,
+    has_workers: bool,
+    has_long_worlds: bool,
+    has_maintenance: bool,
+    has_urgent_work: bool,
+) -> None:
     loop = cluster.site.loop
     workload = Workload(cluster, HEAL_TIME_S, has_long_worlds=has_long_worlds or profile == "node")
     injector = Injector(cluster, profile)
     loop.run_until(STARTUP_S)
-    workload.start(has_workers=has_workers)
+    workload.start(has_workers=has_workers, has_maintenance=has_maintenance, has_urgent_work=has_urgent_work)
     injector.start()
     loop.run_until(HEAL_TIME_S)
     injector.heal()

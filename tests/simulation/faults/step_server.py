@@ -109,7 +109,7 @@ class StepServer(Process):
     def handle_packet(self, message: control.AgentToServer, connection: LaunchConnection | None) -> None:
         if isinstance(message, control.RankExited):
             self.update_world(self.world.handle_exit, message.local_rank, message.exit_code)
-        else:
+        elif isinstance(message, control.NewConnection):
             connection.on_accept(self)
 
     def start_step(self, secret: bytes, command: Command) -> Execution | None:

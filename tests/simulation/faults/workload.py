@@ -1,12 +1,17 @@
 """Draws the users of one seed, and checks the promises that depend on all of them."""
 
+import contextlib
+import functools
 from collections.abc import Callable, Coroutine
 from typing import Any
 
 from msgspec.structs import replace
 
+from nodelease.protocol.errors import ConflictError, NotFoundError, RefusedError
+from nodelease.protocol.maintenance import MaintenanceSpec
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import JobSpec, NodeSelection, PilotSpec, UrgentSpec
+from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.owners.run_ends import CANCEL_NOTICE_S
 from tests.simulation.faults.bridge_user import BridgeUser
 from tests.simulation.faults.client import Client
@@ -15,6 +20,7 @@ from tests.simulation.faults.commands import Program, draw_argv, parse_argv
 from tests.simulation.faults.evidence import ViolationError
 from tests.simulation.faults.pilot_user import PilotUser
 from tests.simulation.faults.run_user import RunUser
+from tests.simulation.faults.urgent_pilot_user import PilotRequest, UrgentPilotUser
 from tests.simulation.faults.worker_user import WorkerUser
 
 UserFunction = Callable[[], Coroutine[Any, None, None]]
@@ -34,9 +40,12 @@ class Workload:
         self._end_time_s, self._has_long_worlds = end_time_s, has_long_worlds
         self._node_count = len(cluster.nodes)
         self._run_users: list[RunUser] = []
+        self._pilot_requests: list[PilotRequest] = []
+        self._has_urgent_work = False
         self._protected_node_count = 0  # Pilots' minimums, and the node that is drained.
 
-    def start(self, *, has_workers: bool) -> None:
+    def start(self, *, has_workers: bool, has_maintenance: bool, has_urgent_work: bool = False) -> None:
+        self._has_urgent_work = has_urgent_work
         random, span_s = self._random, self._end_time_s - self._loop.now_s
         needs_loans = self._loop.is_drawn(0.5)
         for index in range(random.randint(1, 3)):
@@ -58,6 +67,23 @@ class Workload:
             self._start_user("drain", random.uniform(0, span_s), self._drain_node)
         if self._cluster.site.config.pool:
             self._start_user("bridge", 0.0, BridgeUser(self._client, self._end_time_s).run)
+        for name in ("m0", "m1") if has_maintenance else ():
+            self._start_user(
+                name, random.uniform(0, span_s / 2), functools.partial(self._maintain_nodes, name)
+            )
+        if has_urgent_work:
+            node_count, notice_s = random.randint(1, self._node_count // 2), random.choice((0.0, 2.0))
+            walltime_s = random.choice((random.uniform(14, 40), 3600.0))
+            spec = PilotSpec(
+                name="s",
+                nodes=node_count,
+                max_nodes=self._node_count - 1,
+                walltime_s=walltime_s,
+                notice_s=notice_s,
+            )
+            pilot_user = UrgentPilotUser(self._client, spec, self._end_time_s)
+            self._pilot_requests = pilot_user.requests
+            self._start_user(pilot_user, random.uniform(0, span_s / 2), pilot_user.run)
         if has_workers:
             spec = PilotSpec(
                 name="w", nodes=1, max_nodes=self._node_count, notice_s=random.choice((0.0, 2.0))
@@ -77,8 +103,9 @@ class Workload:
                 continue
             held_count = self._protected_node_count + sum(
                 other.spec.nodes
-                for other in self._run_users
+                for other in (*self._run_users, *self._pilot_requests)
                 if other is not user
+                and not getattr(other.spec, "is_preemptible", False)
                 and other.sent_time_s < user.sent_time_s + spec.deadline_s
                 and other.ended_time_s + CANCEL_NOTICE_S > user.sent_time_s
             )
@@ -136,8 +163,9 @@ class Workload:
 
     def _add_job(self, name: str, delay_s: float, node_count: int, walltime_s: float) -> None:
         argv = draw_argv(self._random, f"job:{name}", walltime_s * self._random.uniform(0.5, 1.2))
+        spec = JobSpec(id=name, nodes=node_count, walltime_s=walltime_s, command=Command(argv))
         self._add_run(
-            JobSpec(id=name, nodes=node_count, walltime_s=walltime_s, command=Command(argv)), delay_s
+            replace(spec, is_preemptible=self._has_urgent_work and self._loop.is_drawn(0.6)), delay_s
         )
 
     def _add_run(self, spec: UrgentSpec | JobSpec, delay_s: float) -> None:
@@ -151,7 +179,8 @@ class Workload:
             program = program._replace(duration_s=program.duration_s + WORLD_EXTRA_DURATION_S)
             spec = replace(spec, walltime_s=spec.walltime_s + WORLD_EXTRA_DURATION_S)
         spec = replace(spec, command=Command(program.format_argv()))
-        user = RunUser(self._client, spec, self._end_time_s)
+        releases_nodes = self._has_urgent_work and isinstance(spec, UrgentSpec) and not program.is_world
+        user = RunUser(self._client, spec, self._end_time_s, releases_nodes=releases_nodes)
         self._run_users.append(user)
         self._start_user(user, delay_s, user.run)
 
@@ -163,6 +192,26 @@ class Workload:
         # A delayed retry of the drain may arrive after that, and a job may need the node.
         await self._client.sleep(max(0.0, self._end_time_s - self._loop.now_s) + LATE_REQUEST_TIMEOUT_S)
         await self._resume_nodes()
+
+    async def _maintain_nodes(self, name: str) -> None:
+        random = self._random
+        names = random.sample(list(self._cluster.nodes), random.choice((1, 2, self._node_count)))
+        self._protected_node_count += len(names)
+        delay_s, duration_s = random.choice((0.0, 10.0, 20.0)), random.uniform(5, 15)
+        now_s = await self._client.call_scheduler(lambda _, now_s: now_s) or 0.0
+        spec = MaintenanceSpec(name=name, nodes=names, start_time=now_s + delay_s, duration_s=duration_s)
+
+        def create_window(scheduler: Scheduler, now_s: float) -> None:
+            with contextlib.suppress(ConflictError, NotFoundError, RefusedError):
+                scheduler.create_maintenance(spec, 0.0, now_s)
+
+        def delete_window(scheduler: Scheduler, now_s: float) -> None:
+            with contextlib.suppress(NotFoundError):
+                scheduler.delete_maintenance(name, now_s)
+
+        await self._client.call_scheduler(create_window)
+        await self._client.sleep(random.choice((random.uniform(0, delay_s), delay_s + duration_s)))
+        await self._client.call_scheduler(delete_window)
 
     async def _resume_nodes(self) -> None:
         await self._client.call_scheduler(

@@ -1,6 +1,7 @@
 """The agent's handle of one containment, which serves one grant."""
 
 import asyncio
+import math
 import secrets
 from collections.abc import Callable, Iterator
 
@@ -59,7 +60,7 @@ class Containment:
         self._is_channel_ended = asyncio.Event()
         # What was sent while no command can have started, for another supervisor. None after that time.
         self._repeatable_commands: list[AgentToSupervisor] | None = []
-        self._kill_times_s: tuple[float, float] | None = None
+        self._kill_times_s: tuple[float, float, float] | None = None
         self._arming_number = 0  # The `sent_number` of the first deadline.
         self._first_child_faults = b""
         self._close_timer: asyncio.TimerHandle | None = None
@@ -108,11 +109,11 @@ class Containment:
             cpu_time_s = read_cpu_time_s(self.supervisor_pid)
             self._close_timer = self._loop.call_later(CLOSE_TIMEOUT_S, self._time_out_close, cpu_time_s, None)
 
-    def set_kill_timer(self, kill_at_s: float, extension_end_s: float) -> None:
-        """The arguments are those of `KillTimers.set_deadlines`."""
-        self._kill_times_s = (kill_at_s, extension_end_s)
+    def set_kill_timer(self, kill_at_s: float, extension_end_s: float, return_at_s: float = math.inf) -> None:
+        """The arguments are those of `KillTimers.set_deadlines` and `KillTimers.set_return_time`."""
+        self._kill_times_s = (kill_at_s, extension_end_s, return_at_s)
         if self._supervisor is not None:
-            self._supervisor.set_deadline(self._ids[-1], kill_at_s, extension_end_s)
+            self._supervisor.set_deadline(self._ids[-1], *self._kill_times_s)
             self._arming_number = self._arming_number or self._supervisor.sent_number
             if self._supervisor.read_applied_number() >= self._arming_number:
                 self._repeatable_commands = None

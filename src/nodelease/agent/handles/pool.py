@@ -12,6 +12,7 @@ from nodelease.agent.handles.supervisor_handle import SupervisorHandle
 from nodelease.agent.site.holder_exit import poll_until
 
 _RETRY_INTERVAL_S = 1.0
+_LOOKUP_INTERVAL_S = 1.0  # The Revoke that follows a program check wakes no thread of the spare.
 
 
 class ContainmentPool:
@@ -37,6 +38,7 @@ class ContainmentPool:
         self._on_task_done = on_task_done
         self._supervisor: SupervisorHandle | None = None
         self._spare: Containment | None = None
+        self._expected_user, self._repeat_lookup_at_s = "", 0.0  # Of the spare.
         self._taken: Containment | None = None
         self._ended: list[Containment] = []  # Not yet released.
         self._deferral_timer: asyncio.TimerHandle | None = None
@@ -59,10 +61,19 @@ class ContainmentPool:
         self._defer_work(spare_delay_s)
         return self._taken
 
-    def look_up_account(self, user: str) -> None:
+    def expect_user(self, user: str) -> None:
         """Have the spare look up the account of its probable owner."""
-        if self._spare is not None:
+        self.create_spare()
+        now_s = asyncio.get_running_loop().time()
+        if self._spare is not None and (user != self._expected_user or now_s >= self._repeat_lookup_at_s):
+            self._expected_user, self._repeat_lookup_at_s = user, now_s + _LOOKUP_INTERVAL_S
             self._spare.send(LookUpAccount(user))
+
+    def create_spare(self) -> None:
+        """Do so now unless there is one, because a grant may follow before the `spare_delay_s` ends."""
+        is_retrying = self._retry_task is not None and not self._retry_task.done()
+        if not self._is_closed and not is_retrying and self._spare is None:
+            self._spare = self._create_containment()
 
     async def close(self) -> None:
         """Wait for the containment that is closing, and kill the supervisor."""
@@ -96,9 +107,7 @@ class ContainmentPool:
             self._supervisor.clear_deadline()
         while self._ended:
             self._ended.pop().release()
-        is_retrying = self._retry_task is not None and not self._retry_task.done()
-        if not self._is_closed and not is_retrying and self._spare is None:
-            self._spare = self._create_containment()
+        self.create_spare()
 
     async def _retry_spare(self) -> None:
         while True:
@@ -120,6 +129,7 @@ class ContainmentPool:
         return self._supervisor
 
     def _create_containment(self) -> Containment:
+        self._expected_user = ""
         containment = Containment(self._settings, self._get_supervisor, self._on_messages, self._handle_end)
         self._add_task(containment.task)
         return containment

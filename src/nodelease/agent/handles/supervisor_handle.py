@@ -9,8 +9,9 @@ import socket
 
 from nodelease.agent.containment.settings import ContainmentSettings
 from nodelease.agent.keeper.main import DEADLINE_FORMAT, fork_keeper
+from nodelease.agent.reaping import reap_child
 from nodelease.agent.succession import wait_until_readable
-from nodelease.linux import P_PIDFD, list_children, open_pidfd, signal_pidfd
+from nodelease.linux import list_children, open_pidfd, signal_pidfd
 from nodelease.protocol.clock import read_clock_s
 
 _MAX_ANSWER_BYTES = 1024
@@ -19,7 +20,7 @@ _MAX_ANSWER_BYTES = 1024
 class SupervisorHandle:
     """The caller must be a child subreaper. The constructor may raise OSError.
 
-    `task` ends when both processes are reaped. The kernel lets the supervisor exit only after every process
+    `task` ends when both processes have died. The kernel lets the supervisor exit only after every process
     of its containments.
     """
 
@@ -48,7 +49,9 @@ class SupervisorHandle:
             socket.send_fds(self._request_socket, [containment_id.encode()], [supervisor_end.fileno()])
         return own_end
 
-    def set_deadline(self, containment_id: str, kill_at_s: float, extension_end_s: float) -> None:
+    def set_deadline(
+        self, containment_id: str, kill_at_s: float, extension_end_s: float, return_at_s: float
+    ) -> None:
         """The keeper answers the first deadline of a containment, and each of a run."""
         if self.is_killed:
             return
@@ -57,7 +60,8 @@ class SupervisorHandle:
         self._armed_id, self._kill_at_s = encoded_id, kill_at_s
         self.read_applied_number()  # The keeper would block if its answers were never read.
         self.sent_number += needs_answer
-        packet = DEADLINE_FORMAT.pack(kill_at_s, extension_end_s, encoded_id, self.sent_number * needs_answer)
+        number = self.sent_number * needs_answer
+        packet = DEADLINE_FORMAT.pack(kill_at_s, extension_end_s, return_at_s, encoded_id, number)
         try:
             self.keeper_socket.send(packet, socket.MSG_NOSIGNAL)
         except OSError:  # The keeper is dead, or has been stopped for hundreds of updates.
@@ -67,7 +71,7 @@ class SupervisorHandle:
     def clear_deadline(self, within_s: float = math.inf) -> None:
         """Keep the timer of an ended containment from killing the supervisor, if it is due `within_s`."""
         if self._kill_at_s < read_clock_s() + within_s:
-            self.set_deadline(self._armed_id.decode(), math.inf, math.inf)
+            self.set_deadline(self._armed_id.decode(), math.inf, math.inf, math.inf)
 
     def read_applied_number(self) -> int:
         """Return the latest `sent_number` whose deadline the keeper has applied."""
@@ -117,12 +121,10 @@ class SupervisorHandle:
             self.kill()  # It may lack its parent-death signal.
         for pidfd in self._pidfds:  # After the keeper's exit, the supervisor is our child.
             await wait_until_readable(pidfd)
-            with contextlib.suppress(ChildProcessError):
-                os.waitid(P_PIDFD, pidfd, os.WEXITED)
         self.read_applied_number()
         self.pid = 0
         while self._pidfds:
-            os.close(self._pidfds.pop())
+            reap_child(self._pidfds.pop())
         asyncio.get_running_loop().remove_reader(self.keeper_socket.fileno())
         self.keeper_socket.close()
         self._request_socket.close()

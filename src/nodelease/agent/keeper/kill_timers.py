@@ -20,6 +20,7 @@ from nodelease.agent.deadlines import (
     ORDERLY_END_LEAD_S,
     RESUME_LEAD_S,
 )
+from nodelease.agent.keeper.loan_memory import get_next_check_time
 from nodelease.protocol.clock import read_clock_s
 
 _MAX_POLL_TIMEOUT_S = 3600.0
@@ -32,6 +33,7 @@ class KillTimers:
         # The keeper may be stopped together with the agent and the supervisor.
         self._resume_timer = linux.KillTimer(signal.SIGCONT, KEEPER_POLL_INTERVAL_S)
         self.set_deadlines(math.inf, math.inf)
+        self.set_return_time(math.inf)
 
     def set_deadlines(self, kill_at_s: float, extension_end_s: float) -> None:
         """Kill the supervisor at `kill_at_s`, unless it is starved.
@@ -46,12 +48,21 @@ class KillTimers:
         self._kill_timer.set_deadline(max(kill_at_s, extension_end_s))
         self._resume_timer.set_deadline(kill_at_s - RESUME_LEAD_S)
 
+    def set_return_time(self, return_at_s: float) -> None:
+        """Kill the supervisor early if that is needed to free a loan's memory by `return_at_s`."""
+        self._return_at_s = return_at_s
+        self._memory_check_at_s = -math.inf if math.isfinite(return_at_s + self._kill_at_s) else math.inf
+
     def wait_for_packet(self, agent_socket: socket.socket, supervisor_pid: int) -> bool:
         """Return False if the supervisor must be killed."""
         poller = select.poll()
         poller.register(agent_socket, select.POLLIN)
         while not poller.poll(1000 * self._get_timeout_s()):
-            if (now_s := read_clock_s()) < self._kill_at_s - RESUME_LEAD_S:
+            if (now_s := read_clock_s()) >= self._memory_check_at_s:
+                if (check_at_s := get_next_check_time(supervisor_pid, self._return_at_s, now_s)) is None:
+                    return False
+                self._memory_check_at_s = check_at_s
+            if now_s < self._kill_at_s - RESUME_LEAD_S:
                 continue
             send_signal(supervisor_pid, signal.SIGCONT)  # It is an unreaped child, so the pid is valid.
             if self._extension_end_s == -math.inf:
@@ -61,7 +72,7 @@ class KillTimers:
         return True
 
     def _get_timeout_s(self) -> float:
-        timeout_s = self._kill_at_s - RESUME_LEAD_S - read_clock_s()
+        timeout_s = min(self._kill_at_s - RESUME_LEAD_S, self._memory_check_at_s) - read_clock_s()
         return min(max(timeout_s, KEEPER_POLL_INTERVAL_S), _MAX_POLL_TIMEOUT_S)
 
     def _postpone_kill(self, supervisor_pid: int, now_s: float) -> None:

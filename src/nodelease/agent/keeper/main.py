@@ -19,9 +19,9 @@ from nodelease.agent.process_tags import set_daemon_tag
 from nodelease.agent.supervisor.main import run_supervisor
 
 # The agent first sends the socket of the supervisor. The keeper answers with the supervisor's pid in decimal,
-# or with an error message. Each further packet has the arguments of `KillTimers.set_deadlines`, the id of the
-# containment, and a number. The keeper returns that number in decimal, unless it is 0.
-DEADLINE_FORMAT = struct.Struct(f"dd{CONTAINMENT_ID_LENGTH}sQ")
+# or with an error message. Each further packet has the arguments of `KillTimers.set_deadlines` and of
+# `set_return_time`, the id of the containment, and a number. Unless it is 0, the keeper returns it.
+DEADLINE_FORMAT = struct.Struct(f"ddd{CONTAINMENT_ID_LENGTH}sQ")
 
 
 def fork_keeper(settings: ContainmentSettings, agent_socket: socket.socket) -> int:
@@ -53,10 +53,11 @@ def _run_keeper(settings: ContainmentSettings, agent_pid: int, agent_socket: soc
         while timers.wait_for_packet(agent_socket, supervisor_pid):
             if not (packet := agent_socket.recv(DEADLINE_FORMAT.size)):
                 return
-            kill_at_s, extension_end_s, containment_id, number = DEADLINE_FORMAT.unpack(packet)
+            kill_at_s, extension_end_s, return_at_s, containment_id, number = DEADLINE_FORMAT.unpack(packet)
             if timers.is_postponed and containment_id == armed_id:
                 continue  # The commands are stopped, so no extension may be confirmed.
             timers.set_deadlines(kill_at_s, extension_end_s)
+            timers.set_return_time(return_at_s)
             if number:
                 agent_socket.send(b"%d" % number)
             if containment_id != armed_id:  # It starts nothing before this, so nothing without the answer.

@@ -14,6 +14,7 @@ from nodelease.agent.account import FileOwner
 from nodelease.agent.containment.channel import Channel
 from nodelease.agent.forking import fork_detached_child
 from nodelease.agent.output.copier import REPLY_DECODER, CopierReply, CopierRequest, run_copier
+from nodelease.agent.reaping import reap_child
 
 IDLE_TIMEOUT_S = 60.0
 _RETRY_INTERVAL_S = 0.5
@@ -52,7 +53,7 @@ class CopierHandle:
         os.kill(self._pid, signal.SIGKILL)
         with contextlib.suppress(OSError):  # A blocked write can delay the exit.
             pidfd = linux.open_pidfd(self._pid)
-            self._loop.add_reader(pidfd, self._reap_process, pidfd)
+            self._loop.add_reader(pidfd, reap_child, pidfd)
         for reply in self._replies.values():
             if not reply.done():
                 reply.set_result(None)
@@ -100,8 +101,3 @@ class CopierHandle:
         if channel.is_at_end:
             _logger.warning("the process that copies output has died, and is started again")
             self.stop_process()
-
-    def _reap_process(self, pidfd: int) -> None:
-        self._loop.remove_reader(pidfd)
-        os.waitid(linux.P_PIDFD, pidfd, os.WEXITED)
-        os.close(pidfd)

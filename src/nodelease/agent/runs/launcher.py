@@ -95,6 +95,8 @@ class Launcher:
         self._node_name, self._node, self._listeners = node_name, node, listeners
         self._get_grant, self._request_report = get_grant, request_report
         self._send_to_supervisor = send_to_supervisor
+        self.mpi_program = ""  # The latest whose program check has found an MPI library.
+        self._device_defaults = create_device_defaults(select_device_variables(node.gpus, os.environ))
         self._read_cores = functools.cache(read_cores)
         self._group: RankGroup | None = None  # Of the latest Grant with a command.
         self._tags: deque[bytes] = deque(maxlen=_ENDED_TAG_COUNT)  # The last one is that of `_group`.
@@ -106,6 +108,7 @@ class Launcher:
         self._idle_timeouts: dict[ConnectionKind, dict[asyncio.Timeout, int | None]] = defaultdict(dict)
         self._sent_exit_count = 0
         self._reported_state = (False, "")
+        self._sent_addresses: dict[int, str] = {}  # The latest of which the step server has been told.
         self._unsaved_log: UnsavedFiles | None = None  # Up to the latest exit of a process of `_group`.
 
     @functools.cached_property
@@ -134,7 +137,7 @@ class Launcher:
             name: value for name in _NODE_VARIABLES if (value := start.command.environment.get(name))
         }
         variables |= create_run_variables(secret, step, self._listeners.hostfile_path, is_once=rank.is_once)
-        variables |= create_device_defaults(select_device_variables(self._node.gpus, os.environ))
+        variables |= self._device_defaults
         variables[SOCKET_VARIABLE] = self._listeners.local_name
         variables["NODELEASE_RESTART_COUNT"] = str(rank.restart_count)
         variables["NODELEASE_END_TIME"] = str(int(time.time() + grant.end_by_s - read_clock_s()))
@@ -156,8 +159,8 @@ class Launcher:
         self._tags.append(control.derive_run_tag(secret))
         self._reported_state, self._unsaved_log = (False, ""), None
         group.start_ranks(start.start_by_s)
-        if rank.is_once:
-            self._start_server(group)
+        if rank.is_once or (step.rank_count > 1 and start.command.argv[:1] == (self.mpi_program,)):
+            self._start_server(group)  # Otherwise its start would only begin in MPI_Init.
         self._apply_changes(group)
         return group.has_ranks
 
@@ -218,6 +221,7 @@ class Launcher:
             return
         if group.epoch == report.command_epoch and not group.has_open_ranks:
             report.log_bytes = 0 if self._unsaved_log is None else self._unsaved_log.copies[0][1]
+            report.usage = group.compute_usage()
         if group.epoch == report.epoch:
             report.is_world, report.failure = self._reported_state = (group.is_world, group.failure)
             report.step_count = group.step_count  # A change waits for the next heartbeat.
@@ -228,7 +232,8 @@ class Launcher:
     def _write_hostfiles(self, step: Step, *, is_once: bool) -> None:
         """Hydra and Dask read one line for each rank. Open MPI gives a name without `slots` all its cores."""
         path, names = self._listeners.hostfile_path, expand_node_list(step.node_list)
-        _write_hostfile(path, "".join(f"{name}\n" * step.ranks_per_node for name in names))
+        lines = names if step.ranks_per_node == 1 else [n for n in names for _ in range(step.ranks_per_node)]
+        _write_hostfile(path, "\n".join([*lines, ""]))
         if is_once:
             text = "".join(f"{name} slots={step.ranks_per_node}\n" for name in names)
             _write_hostfile(path + OPEN_MPI_HOSTFILE_SUFFIX, text)
@@ -310,6 +315,13 @@ class Launcher:
 
     def _pass_connection(self, group: RankGroup, kind: ConnectionKind, descriptor: int) -> None:
         self._start_server(group)
+        rank = grant.rank_command if (grant := self._get_grant()) else None
+        if rank and rank.peer_addresses is not self._sent_addresses:
+            self._sent_addresses, count = rank.peer_addresses, control.MAX_LEFT_NODE_COUNT
+            indices = [index for index, address in rank.peer_addresses.items() if not address]
+            self._packets += (
+                (control.NodesLeft(indices[i : i + count]), None) for i in range(0, len(indices), count)
+            )
         self._packets.append((NewConnection(kind), descriptor))
         self._apply_changes(group)
 

@@ -17,6 +17,7 @@ from nodelease.launch.layout import RunContext, describe_exit, describe_rank, se
 from nodelease.protocol.attempts import AttemptId, Outcome
 from nodelease.protocol.inheritance import unpack_variables
 from nodelease.protocol.message import Command
+from nodelease.protocol.node import RankUsage
 
 _SERVER_TASK_ID = 1  # Local rank N is `AttemptId(0, N)`.
 
@@ -39,6 +40,8 @@ class RankGroup:
         self._starts: list[bool] = []  # The `is_started` of each rank that the supervisor has reported.
         self._server_numbers = itertools.count()
         self._exit_code = 0
+        self._rank_outcomes: list[Outcome] = []
+        self._steps = StepsCounted(0)
         self._kill_reason = ""  # The first of any rank.
         self._is_interrupted = False
         self._outcome: Outcome | None = None  # Of the latest rank, or of one that a handoff has ended.
@@ -50,6 +53,16 @@ class RankGroup:
     @property
     def has_open_ranks(self) -> bool:
         return bool(self._running)
+
+    def compute_usage(self) -> RankUsage | None:
+        """Return that of the ranks and steps that have ended, or None if a rank's is unknown."""
+        cpu_time_s, peak_bytes = self._steps.cpu_time_ms / 1000, self._steps.peak_memory_bytes
+        for outcome in self._rank_outcomes:
+            if outcome.cpu_time_s is None:
+                return None
+            cpu_time_s += outcome.cpu_time_s
+            peak_bytes = max(peak_bytes, outcome.peak_memory_bytes or 0)
+        return RankUsage(_round_up(10 * round(100 * cpu_time_s)), _round_up(peak_bytes >> 20))
 
     def start_ranks(self, start_by_s: float | None) -> None:
         context, step, command = self.context, self.context.command_step, self.context.command
@@ -82,7 +95,7 @@ class RankGroup:
 
     def handle_server_message(self, message: ServerToAgent) -> None:
         if isinstance(message, StepsCounted):
-            self.step_count = message.step_count
+            self.step_count, self._steps = message.step_count, message
             return
         self.is_world = True
         if not isinstance(message, WorldStarted):
@@ -101,6 +114,7 @@ class RankGroup:
             self._running.discard(outcome.attempt_id.attempt)
             self._kill_reason = self._kill_reason or outcome.kill_reason
             self._is_interrupted |= outcome.is_interrupted
+            self._rank_outcomes.append(outcome)
             self.exits.append(RankExited(outcome.attempt_id.attempt, exit_code))
         if outcome.attempt_id == self.server_id:
             self.server_id, self.step_count = None, 0
@@ -137,3 +151,9 @@ class RankGroup:
         if not self.failure:
             self.failure, self._exit_code = cause, exit_code
         self.commands += (KillAttempt(AttemptId(0, local_rank), "cancelled") for local_rank in self._running)
+
+
+def _round_up(value: int) -> int:
+    """Keep two significant digits."""
+    unit: int = 10 ** max(0, len(str(value)) - 2)
+    return value + -value % unit

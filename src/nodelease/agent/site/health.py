@@ -18,13 +18,26 @@ class HealthMonitor:
         self.has_results = asyncio.Event()  # Every hook has passed or failed once.
         self._runner, self._on_change = runner, on_change
         self._errors: dict[HealthHook, str | None] = dict.fromkeys(hooks)
+        self._has_changed = asyncio.Event()
+
+    def set_hooks(self, hooks: Sequence[HealthHook]) -> None:
+        """A changed hook has the result of its former version until its own first one."""
+        errors_by_name = {hook.name: error for hook, error in self._errors.items()}
+        self._errors = {hook: errors_by_name.get(hook.name) for hook in hooks}
+        self._has_changed.set()
 
     async def run(self) -> None:
         """Run until it is cancelled."""
-        self._update_error()
+        tasks: dict[HealthHook, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as group:
-            for hook in self._errors:
-                group.create_task(self._repeat_hook(hook))
+            while True:
+                self._has_changed.clear()
+                self._update_error()
+                for hook in tasks.keys() - self._errors.keys():
+                    tasks.pop(hook).cancel()
+                for hook in self._errors:
+                    tasks[hook] = tasks.get(hook) or group.create_task(self._repeat_hook(hook))
+                await self._has_changed.wait()
 
     async def _repeat_hook(self, hook: HealthHook) -> None:
         while True:
@@ -33,8 +46,9 @@ class HealthMonitor:
             await asyncio.sleep(hook.interval_s)
 
     def _record_result(self, hook: HealthHook, error: str) -> None:
-        self._errors[hook] = error
-        self._update_error()
+        if hook in self._errors:
+            self._errors[hook] = error
+            self._update_error()
 
     def _update_error(self) -> None:
         if None not in self._errors.values():

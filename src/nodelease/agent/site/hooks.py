@@ -27,6 +27,12 @@ class HookRunner:
     def __init__(self, hooks: Sequence[Hook], node_name: str, daemon_tag: int) -> None:
         self._hooks, self._node_name, self._daemon_tag = hooks, node_name, daemon_tag
         self._attempt_tags = itertools.count(daemon_tag - 1, -1)  # Above those of tasks.
+        self._has_changed = asyncio.Event()
+
+    def set_hooks(self, hooks: Sequence[Hook]) -> None:
+        """A hook that is running ends first. One that has failed is replaced, or repeated, at once."""
+        self._hooks = hooks
+        self._has_changed.set()
 
     async def run_hooks(self, request: RunHooks, on_result: Callable[[str | None], None]) -> None:
         """Run each hook in order until it succeeds. `on_result` gets each failure's cause, and then None."""
@@ -34,9 +40,15 @@ class HookRunner:
             "NODELEASE_FORMER_OWNER": request.former_owner,
             "NODELEASE_FORMER_USER": request.former_user,
         }
-        for hook in self._hooks:
-            while not await self.run_hook(hook, variables, on_result):
-                await asyncio.sleep(hook.retry_interval_s)
+        passed_hooks: list[Hook] = []
+        while hook := next((hook for hook in self._hooks if hook not in passed_hooks), None):
+            self._has_changed.clear()
+            if await self.run_hook(hook, variables, on_result):
+                passed_hooks.append(hook)
+                continue
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(hook.retry_interval_s):
+                    await self._has_changed.wait()
         on_result(None)
 
     async def run_hook(

@@ -13,7 +13,7 @@ import signal
 from collections.abc import Callable
 from pathlib import Path
 
-from nodelease.config import NodeSettings
+from nodelease.config import NOBODY_USER_ID, NodeSettings
 from nodelease.linux import open_pidfd, signal_pidfd
 
 LOGIN_DIRECTORY = Path("/run/nodelease")  # Like the processes, it outlives the agent but not a reboot.
@@ -22,7 +22,6 @@ SWEEP_TIMEOUT_S = 10.0
 SECOND_SWEEP_DELAY_S = 1.0
 LOOKUP_RETRY_INTERVAL_S = 1.0
 _LOGIN_PROGRAMS = ([b"sshd"], [b"sshd-session"], [b"atd"], [b"cron"], [b"crond"])
-_NOBODY_USER_ID = 65534  # A system account, although its id is above `min_user_id`.
 
 _logger = logging.getLogger(__name__)
 
@@ -114,7 +113,7 @@ class LoginGuard:
             raise OSError(f"its lookup has failed, and the processes of {user_id=} may belong to it")
 
     def _is_ordinary_user(self, user_id: int) -> bool:
-        is_system_account = user_id < self._settings.min_user_id or user_id == _NOBODY_USER_ID
+        is_system_account = user_id < self._settings.min_user_id or user_id == NOBODY_USER_ID
         return not is_system_account and self._user not in self._settings.exempt_users
 
     def _allow_users(self, *users: str) -> None:

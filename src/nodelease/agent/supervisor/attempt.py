@@ -38,6 +38,7 @@ class Attempt(Struct, eq=False):
     leftover_wait: LeftoverWait | None = None
     are_slots_released: bool = False
     is_interrupted: bool = False  # As in `Outcome`.
+    is_preempted: bool = False  # It has had the notice of a `PreemptAttempt`.
     signal_kind: OutcomeKind | None = None  # Set by a signal that reached any process, or a killed reader.
     kill_kind: OutcomeKind | None = None  # Set by SIGKILL.
     exit_code: int | None = None
@@ -86,6 +87,7 @@ class Attempt(Struct, eq=False):
             self.usage.get_peak_bytes(),
             kill_reason=self.oom_reason or self.kill_reason,
             is_interrupted=self.is_interrupted,
+            is_preempted=self.is_preempted and kind == "reclaimed",
             saved_s=min(self.saved_s, self.duration_s),
             is_directory_missing=self.is_directory_missing,
             is_revalidated=self.is_revalidated,

@@ -1,6 +1,7 @@
 """The soft `RLIMIT_NOFILE` of the supervisor, which needs descriptors for each slot, and of its commands.
 
-A command gets the agent's value, usually 1,024, because `select` fails on a higher descriptor.
+A command gets its submitter's value or else the agent's, usually 1,024, because `select` fails on a higher
+descriptor. The submitter's other limits are applied with it.
 """
 
 import errno
@@ -26,24 +27,29 @@ class DescriptorLimit:
 
     def __init__(self) -> None:
         self._inherited_limits = resource.getrlimit(resource.RLIMIT_NOFILE)
-        self._raised_limits = (self._inherited_limits[1], self._inherited_limits[1])
-        resource.setrlimit(resource.RLIMIT_NOFILE, self._raised_limits)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (self._inherited_limits[1],) * 2)
+        self._replaced_limits: dict[int, tuple[int, int]] = {}  # By resource.
         # `posix_spawn` rejects a descriptor above the limit, so such a one is first copied to one of these.
         self._null_descriptor = os.open(os.devnull, os.O_RDONLY)
         self._low_descriptors = [os.dup(self._null_descriptor) for _ in range(3)]
         self._copies: dict[int, int] = {}  # Those in use, by target.
 
-    def apply_inherited_limit(self, descriptors: dict[int, int]) -> dict[int, int]:
-        """Return `descriptors`, which maps 0, 1 and 2 to their sources, with sources below that limit."""
+    def apply_inherited_limits(
+        self, descriptors: dict[int, int], limits: dict[int, tuple[int, int]]
+    ) -> dict[int, int]:
+        """Return `descriptors`, which maps 0, 1 and 2 to their sources, with sources below their limit."""
+        limits = {resource.RLIMIT_NOFILE: self._inherited_limits} | limits
         for target, source in descriptors.items():
-            if source >= self._inherited_limits[0]:
+            if source >= limits[resource.RLIMIT_NOFILE][0]:
                 self._copies[target] = os.dup2(source, self._low_descriptors[target], inheritable=False)
-        if self._inherited_limits != self._raised_limits:
-            resource.setrlimit(resource.RLIMIT_NOFILE, self._inherited_limits)
+        for kind, values in limits.items():
+            if (own_values := resource.getrlimit(kind)) != values:
+                self._replaced_limits[kind] = own_values
+                resource.setrlimit(kind, values)
         return descriptors | self._copies
 
-    def restore_raised_limit(self) -> None:
-        if self._inherited_limits != self._raised_limits:
-            resource.setrlimit(resource.RLIMIT_NOFILE, self._raised_limits)
+    def restore_limits(self) -> None:
+        while self._replaced_limits:
+            resource.setrlimit(*self._replaced_limits.popitem())
         while self._copies:
             os.dup2(self._null_descriptor, self._copies.popitem()[1], inheritable=False)

@@ -1,17 +1,22 @@
 """The environment of a containment's commands.
 
 A command's own variables override its *defaults*: the node's device variables, then the inherited ones, then
-the account's and the grant's TMPDIR. The tasks of one submission have the same defaults, so those are
-unpacked and encoded once.
+the account's, the grant's TMPDIR and a task's thread counts. The tasks of one submission have the same
+defaults, so those are unpacked and encoded once.
 """
+
+import os
 
 from nodelease.agent.containment.private_directories import PrivateDirectories
 from nodelease.agent.containment.settings import NamespaceSettings
+from nodelease.agent.effects import StartProcess
 from nodelease.agent.supervisor.posix_spawn import EncodedVariables
-from nodelease.protocol.inheritance import Inheritance, unpack_variables
+from nodelease.protocol.inheritance import RUN_NAMES_VARIABLE, Inheritance, unpack_variables
 from nodelease.protocol.message import Command
 
 _CACHE_SIZE = 8
+# OpenBLAS, MKL, BLIS, NumExpr and PyTorch read the first, unless their own variable is set.
+THREAD_VARIABLES = ("OMP_NUM_THREADS", "NUMBA_NUM_THREADS", "RAYON_NUM_THREADS", "POLARS_MAX_THREADS")
 
 
 class Environments:
@@ -24,19 +29,27 @@ class Environments:
         self._settings = settings
         self._directories = directories
         self._tmpdir = tmpdir
-        self._defaults: dict[tuple[Inheritance | None, tuple[str, ...]], EncodedVariables] = {}
+        self._defaults: dict[tuple[Inheritance | None, tuple[str, ...], int], EncodedVariables] = {}
 
     def prepare_directories(self) -> None:
         """Raise OSError if a mount fails."""
         if self._directories is not None:
             self._directories.mount_shared_entries()
 
-    def get_defaults(self, command: Command) -> EncodedVariables:
+    def get_defaults(self, command: Command, start: StartProcess) -> EncodedVariables:
         """Return those that `command` does not override, or raise ValueError."""
-        key = (command.inheritance, tuple(command.environment))
+        key = (command.inheritance, tuple(command.environment), start.limits.slots if start.limits else 0)
         if (defaults := self._defaults.get(key)) is None:
             variables = self.account_variables | {"TMPDIR": self._tmpdir}
             variables |= unpack_variables(command.inheritance) | self._settings.device_variables
+            if (
+                start.limits
+                and start.node_slots
+                and THREAD_VARIABLES[0] not in variables | command.environment
+            ):
+                thread_count = max(1, len(os.sched_getaffinity(0)) * start.limits.slots // start.node_slots)
+                names = [name for name in THREAD_VARIABLES if name not in variables | command.environment]
+                variables |= dict.fromkeys(names, str(thread_count)) | {RUN_NAMES_VARIABLE: ",".join(names)}
             for name in variables.keys() & command.environment.keys():
                 del variables[name]
             if len(self._defaults) >= _CACHE_SIZE:

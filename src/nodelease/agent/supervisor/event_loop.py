@@ -28,6 +28,7 @@ from nodelease.agent.effects import (
     CloseContainment,
     KillAttempt,
     OpenContainment,
+    PreemptAttempt,
     SetTimeLimits,
     SignalProcesses,
     StartProcess,
@@ -204,6 +205,14 @@ class EventLoop:
                 self._notice = Notice(command, self._reaper, self._process_table)
                 if command.is_final:
                     self._has_final_notice, self._batch_end_s = True, read_clock_s() + NOTICE_BATCH_S
+            case PreemptAttempt():
+                self._reaper.reap_children()
+                if (attempt := self._reaper.attempts.get(command.attempt_id)) is not None:
+                    attempt.is_preempted = True
+                    if self._notice is None:
+                        self._notice = Notice(command.notice, self._reaper, self._process_table, attempt)
+                    else:
+                        self._notice.add_attempts([attempt])
             case CloseContainment():
                 self._close(command.kind)
             case ReadAttemptOutput():

@@ -1,5 +1,6 @@
 """Sends the signal of a notice to the processes of a containment's attempts."""
 
+import contextlib
 import signal
 
 from nodelease import linux
@@ -13,8 +14,9 @@ from nodelease.agent.containment.process_table import (
 from nodelease.agent.effects import SignalProcesses
 from nodelease.agent.supervisor.attempt import Attempt
 from nodelease.agent.supervisor.reaper import Reaper
-from nodelease.agent.supervisor.recipients import Selection, select_recipients
+from nodelease.agent.supervisor.recipients import Selection, select_container_processes, select_recipients
 from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.containers import CONTAINER_VARIABLE
 from nodelease.protocol.message import POOL_VARIABLE, SignalTarget
 
 STOP_TIMEOUT_S = 0.1
@@ -29,20 +31,29 @@ class Notice:
     is empty.
     """
 
-    def __init__(self, command: SignalProcesses, reaper: Reaper, table: ProcessTable) -> None:
-        self.stopping_pids: set[int] = set()  # Main processes that have been sent SIGSTOP, and no signal yet.
+    def __init__(
+        self, command: SignalProcesses, reaper: Reaper, table: ProcessTable, victim: Attempt | None = None
+    ) -> None:
+        """Without the `victim` of a preemption, it is for each attempt that has not been one."""
+        self.stopping_pids: dict[
+            int, Attempt
+        ] = {}  # Main processes that have had SIGSTOP, and no signal yet.
         self._command = command
         self._reaper = reaper
         self._process_table = table
-        for attempt in list(reaper.attempts.values()):
+        reaper.on_child_change = self._handle_child_change
+        self.add_attempts([victim] if victim else [a for a in reaper.attempts.values() if not a.is_preempted])
+
+    def add_attempts(self, attempts: list[Attempt]) -> None:
+        reaper = self._reaper
+        for attempt in attempts:
             if not reaper.has_executed(attempt):
                 reaper.kill_attempt(attempt, "reclaimed")
             elif attempt.pid in reaper.running:
                 send_signal(attempt.pid, signal.SIGSTOP)
-                self.stopping_pids.add(attempt.pid)
-        self._processes = {} if command.target == "main" else self._group_processes()
+                self.stopping_pids[attempt.pid] = attempt
+        self._processes = {} if self._command.target == "main" else self._group_processes()
         self.timeout_at_s = read_clock_s() + STOP_TIMEOUT_S
-        reaper.on_child_change = self._handle_child_change
 
     def handle_timeout(self) -> None:
         """A runnable process will stop or exit once it gets a core, so the wait for it continues."""
@@ -60,15 +71,13 @@ class Notice:
             if may_wait and b"R" in read_thread_states(proc_pid):
                 send_signal(pid, signal.SIGSTOP)  # A SIGCONT from another process discards the earlier one.
             else:
-                self.stopping_pids.remove(pid)
+                attempt = self.stopping_pids.pop(pid)
                 if not has_ended(proc_pid):
-                    self._signal_attempt(pid)
+                    self._signal_attempt(pid, attempt)
 
     def _handle_child_change(self, pid: int, is_stopped: bool) -> None:
-        if pid in self.stopping_pids:
-            self.stopping_pids.remove(pid)
-            if is_stopped:
-                self._signal_attempt(pid)
+        if (attempt := self.stopping_pids.pop(pid, None)) is not None and is_stopped:
+            self._signal_attempt(pid, attempt)
 
     def _group_processes(self) -> dict[int | None, list[Process]]:
         """Return the processes by attempt tag."""
@@ -80,21 +89,23 @@ class Notice:
             processes.setdefault(tag, []).append(process)
         return processes
 
-    def _signal_attempt(self, main_pid: int) -> None:
+    def _signal_attempt(self, main_pid: int, attempt: Attempt) -> None:
         """Signal and continue one attempt, and await the processes that may write a checkpoint after it."""
-        attempt, command = self._reaper.running.get(main_pid), self._command
-        if attempt is None or attempt.kill_kind or self._reaper.collect_answer(attempt):
-            send_signal(main_pid, signal.SIGCONT)  # A worker that has answered.
+        command, reaper = self._command, self._reaper
+        if reaper.running.get(main_pid) is not attempt or attempt.kill_kind or reaper.collect_answer(attempt):
+            send_signal(main_pid, signal.SIGCONT)  # A worker that has answered, and may have another request.
             return
-        pids, awaited_pids = self._select_pids(attempt)
+        program_pid = self._find_program(attempt)
+        pids, awaited_pids = self._select_pids(attempt, program_pid)
         if not command.is_warning and pids:
             attempt.signal_kind, attempt.usage.is_peak_complete = "reclaimed", False
-        elif command.is_warning and set(pids) - {main_pid}:
+        elif command.is_warning and set(pids) - {program_pid}:
             self._reaper.interrupt_ranks()
         if command.signal_number in _STOP_SIGNALS:
             send_signal(main_pid, signal.SIGCONT)
         if self._get_target(attempt) == "main":
-            linux.queue_signal(main_pid, command.signal_number)  # `nodelease exec` forwards only this one.
+            with contextlib.suppress(ProcessLookupError):  # A container's program is not stopped.
+                linux.queue_signal(program_pid, command.signal_number)  # `nodelease exec` forwards only this.
         else:
             for pid in pids:
                 send_signal(pid, command.signal_number)
@@ -107,13 +118,23 @@ class Notice:
         is_worker = POOL_VARIABLE in attempt.start.command.environment
         return "main" if is_worker and self._command.target == "auto" else self._command.target
 
-    def _select_pids(self, attempt: Attempt) -> tuple[list[int], list[int]]:
+    def _find_program(self, attempt: Attempt) -> int:
+        """Return the main process. The signal would kill a container's launcher, and so its program."""
+        if CONTAINER_VARIABLE in attempt.start.command.environment:
+            self._processes = self._processes or self._group_processes()
+            if members := select_container_processes(attempt.pid, self._processes.get(attempt.tag, [])):
+                self._processes[attempt.tag] = members
+                return members[0].pid
+        return attempt.pid
+
+    def _select_pids(self, attempt: Attempt, main_pid: int) -> tuple[list[int], list[int]]:
         """Return the pids to signal, of which a negative one is a process group, and the pids to await."""
-        main_pid, target, command = attempt.pid, self._get_target(attempt), self._command
+        target, command = self._get_target(attempt), self._command
         if target == "main":
             return [main_pid], []
         processes = self._processes.get(attempt.tag, [])
-        if command.is_warning and len(processes) == 1 and linux.list_children(processes[0].proc_pid):
+        is_alone = len(processes) == 1 and main_pid == attempt.pid
+        if command.is_warning and is_alone and linux.list_children(processes[0].proc_pid):
             self._processes = self._group_processes()  # It has forked between the listing and its stop.
             processes = self._processes.get(attempt.tag, [])
         if len(processes) > 1:

@@ -4,6 +4,7 @@ The selection decides only whether a checkpoint is saved. No exit code is truste
 """
 
 import contextlib
+import os
 import signal
 from collections import defaultdict
 from typing import NamedTuple
@@ -14,6 +15,7 @@ from nodelease.linux import (
     get_status_field,
     iterate_descendants,
     list_proc_directory,
+    open_proc_path,
     read_proc_file,
     read_proc_link,
 )
@@ -41,6 +43,44 @@ def select_recipients(
         [each for each in processes if each.pid != main_pid and each not in survivors],
     )
     return Selection([each for each in processes if each not in helpers], list({*handlers, *helpers}))
+
+
+def select_container_processes(launcher_pid: int, processes: list[Process]) -> list[Process]:
+    """Return those with another root or mount namespace than the launcher's, with their main process first.
+
+    The result is empty if the launcher has executed the program itself, or has not started it yet.
+    """
+    launcher = next((each for each in processes if each.pid == launcher_pid), None)
+    if launcher is None:
+        return []
+    launcher_view, launcher_program = _identify_process(launcher)
+    members = []
+    for process in processes:
+        view, program = _identify_process(process)
+        if view not in (launcher_view, None) and program != launcher_program and not _is_fuse_server(process):
+            members.append(process)  # The launcher's own program is the init of a PID namespace.
+    indices = {proc_pid: index for index, proc_pid in enumerate(iterate_descendants(launcher.proc_pid))}
+    return sorted(members, key=lambda each: indices.get(each.proc_pid, len(indices)))
+
+
+def _identify_process(process: Process) -> tuple[object, object]:
+    """Return the identities of its view of the file systems and of its program, if they are readable."""
+    try:
+        namespace, root, program = (
+            _read_inode(f"{process.proc_pid}/{name}") for name in ("ns/mnt", "root", "exe")
+        )
+    except OSError:
+        return None, None
+    return (namespace, root), program
+
+
+def _read_inode(proc_path: str) -> tuple[int, int]:
+    descriptor = open_proc_path(proc_path, os.O_PATH)
+    try:
+        status = os.fstat(descriptor)
+    finally:
+        os.close(descriptor)
+    return status.st_dev, status.st_ino
 
 
 def _select_helpers(handlers: set[Process], others: list[Process]) -> set[Process]:

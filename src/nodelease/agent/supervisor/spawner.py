@@ -22,6 +22,7 @@ from nodelease.agent.supervisor.posix_spawn import EncodedVariables, spawn_proce
 from nodelease.agent.supervisor.revalidations import Revalidations
 from nodelease.agent.supervisor.shared_state import SharedState
 from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.inheritance import compute_limits
 from nodelease.protocol.message import Command
 from nodelease.results.attempt_directory import prepare_attempt
 
@@ -133,7 +134,8 @@ class Spawner:
         self._process_table.tag_children(spawn.tag)
         if self._cgroups:
             self._cgroup_context.enter_context(self._cgroups.enter_attempt(spawn.tag, spawn.start.limits))
-        spawn.descriptors = self._descriptor_limit.apply_inherited_limit(spawn.descriptors)
+        limits = compute_limits(spawn.command.inheritance)
+        spawn.descriptors = self._descriptor_limit.apply_inherited_limits(spawn.descriptors, limits)
         if spawn.command.inheritance is not None and spawn.command.inheritance.umask is not None:
             os.umask(spawn.command.inheritance.umask)
         return True
@@ -151,7 +153,7 @@ class Spawner:
     def _record_fork(self, spawn: Spawn, pid: int | None) -> None:
         if self._is_lock_held:
             os.umask(self._umask)
-            self._descriptor_limit.restore_raised_limit()
+            self._descriptor_limit.restore_limits()
             if self._cgroups:
                 self._cgroup_context.close()
             self._is_lock_held = False

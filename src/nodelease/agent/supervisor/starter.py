@@ -103,13 +103,13 @@ class Starter:
                     return
                 command = worker.command
                 descriptors = {0: worker.child_socket.fileno(), 1: writers[1], 2: writers[1]}
-            defaults = self._environments.get_defaults(command)
+            defaults = self._environments.get_defaults(command, start)
         except (OSError, ValueError) as error:
             self._end_start(attempt, error)
             return
         on_fork, on_end = partial(reaper.set_main_process, attempt), partial(self._end_start, attempt)
         attempt.spawn = Spawn(start, command, defaults, attempt.tag, descriptors, on_fork, on_end)
-        reaper.workers.release_resources(start.limits, partial(self._spawner.start_process, attempt.spawn))
+        reaper.workers.release_resources(start, partial(self._spawner.start_process, attempt.spawn))
 
     def _end_start(self, attempt: Attempt, error: Exception | None) -> None:
         attempt.is_revalidated = attempt.spawn is not None and attempt.spawn.is_revalidated

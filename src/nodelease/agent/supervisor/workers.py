@@ -1,6 +1,7 @@
 """Worker processes, each of which serves many attempts in turn. functions/worker.py has their protocol."""
 
 import contextlib
+import math
 import os
 import signal
 import socket
@@ -10,10 +11,12 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from nodelease.agent.containment.process_table import send_signal
-from nodelease.agent.effects import ResourceLimits
-from nodelease.protocol.message import Command
+from nodelease.agent.effects import ResourceLimits, StartProcess
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.message import KEEP_WARM_VARIABLE, Command
 
 ATTEMPT_VARIABLES = ("NODELEASE_TASK_ID", "NODELEASE_ATTEMPT", "NODELEASE_ARRAY_INDEX")
+KEEP_WARM_S = 3600.0  # From the latest request to a worker with `KEEP_WARM_VARIABLE`.
 
 
 @dataclass(slots=True)
@@ -24,10 +27,16 @@ class Worker:
     child_socket: socket.socket | None  # The worker's standard input, until its process exists.
     socket: socket.socket
     pid: int = 0
+    warm_until_s: float = -math.inf
 
     def set_pid(self, pid: int) -> None:
         self.pid = pid
         self._close_child_socket()
+
+    def record_request(self) -> "Worker":
+        if KEEP_WARM_VARIABLE in self.command.environment:
+            self.warm_until_s = read_clock_s() + KEEP_WARM_S
+        return self
 
     def shares_gpu(self, limits: ResourceLimits) -> bool:
         return self.limits is not None and not set(self.limits.gpu_indices).isdisjoint(limits.gpu_indices)
@@ -82,7 +91,7 @@ class WorkerCache:
         while worker := self._take_idle_worker(command, limits):
             try:
                 socket.send_fds(worker.socket, message, writers)
-                return worker
+                return worker.record_request()
             except OSError:
                 self._kill_worker(worker)
         init_end, worker_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -92,19 +101,34 @@ class WorkerCache:
             init_end.setblocking(False)
             socket.send_fds(init_end, message, writers)
             on_failure.pop_all()
-        return Worker(new_tag, command, limits, worker_end, init_end)
+        return Worker(new_tag, command, limits, worker_end, init_end).record_request()
 
-    def release_resources(self, limits: ResourceLimits | None, start_process: Callable[[], None]) -> None:
-        """Kill the idle workers on the GPUs of `limits`, and others until they had its slots and memory.
+    def release_resources(self, start: StartProcess, start_process: Callable[[], None]) -> None:
+        """Kill the idle workers on the GPUs of `start`, and others until they had its slots and memory.
 
+        Warm ones stay while they fit the node's slots, and the memory that no attempt has reserved.
         Only its exit frees a worker's GPUs and memory, so a process that needs them starts after that exit.
         """
-        if limits is None or not (self.idle_workers or self._killed_workers):
+        if (limits := start.limits) is None or not (self.idle_workers or self._killed_workers):
             start_process()
             return
         slots, memory_mb = limits.slots, limits.memory_mb
+        workers = [each for each in self.idle_workers.values() if not each.shares_gpu(limits)]
+        warm_slots, warm_memory_mb, now_s, kept_pids = (
+            start.node_slots,
+            start.free_memory_mb,
+            read_clock_s(),
+            set(),
+        )
+        for worker in reversed(workers):
+            if now_s < worker.warm_until_s and worker.limits is not None:
+                warm_slots -= worker.limits.slots
+                warm_memory_mb -= worker.limits.memory_mb
+                if warm_slots >= 0 and warm_memory_mb >= 0 and start.free_memory_mb > 0:
+                    kept_pids.add(worker.pid)
         for worker in sorted(self.idle_workers.values(), key=lambda each: not each.shares_gpu(limits)):
-            if worker.shares_gpu(limits) or slots > 0 or memory_mb > 0:
+            is_replaced = worker.shares_gpu(limits) or slots > 0 or memory_mb > 0
+            if worker.pid not in kept_pids and (is_replaced or now_s < worker.warm_until_s):
                 self._kill_worker(worker)
                 if worker.limits is not None:
                     slots, memory_mb = slots - worker.limits.slots, memory_mb - worker.limits.memory_mb

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from nodelease import linux
 from nodelease.agent.forking import fork_detached_child
 from nodelease.agent.process_tags import set_daemon_tag
+from nodelease.agent.reaping import reap_child
 from nodelease.agent.succession import wait_until_readable
 
 
@@ -43,9 +44,10 @@ class Child:
     async def _reap(self) -> None:
         try:
             await wait_until_readable(self._pidfd)
-            os.waitid(linux.P_PIDFD, self._pidfd, os.WEXITED)
-        finally:
+        except BaseException:
             os.close(self._pidfd)
+            raise
+        reap_child(self._pidfd)
 
 
 async def _wait_for_close(reader: int) -> None:

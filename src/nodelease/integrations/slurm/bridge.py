@@ -77,6 +77,15 @@ class Bridge:
         self._was_reading_requirements = False  # In the latest call.
         self._listing_errors: dict[type[Call], str] = {}
 
+    @property
+    def _has_policy_reader(self) -> bool:
+        return self._state is not None and self._state.acquisitions is not None
+
+    @property
+    def _is_awaiting_node_types(self) -> bool:
+        """Until guaranteed holders can be submitted, ordinary ones would start only to be preempted."""
+        return self._has_policy_reader and self._node_types_due_s == -math.inf
+
     def build_report(self, now_s: float) -> PoolReport:
         report = PoolReport(
             bridge_id=self._bridge_id,
@@ -167,11 +176,9 @@ class Bridge:
         is_recent = now_s < listing_time_s + 2 * CALL_INTERVAL_S
         # Without its script's state, a request stays active for as long as the file system hangs.
         is_urgent = self._transfers.is_active and self._transfers.are_scripts_readable
-        has_policy_reader = self._state is not None and self._state.acquisitions is not None
-        if now_s >= self._policy_due_s and has_policy_reader and not is_urgent:
+        if now_s >= self._policy_due_s and self._has_policy_reader and not is_urgent:
             return ReadPolicy()
-        # Until guaranteed holders can be submitted, ordinary ones would start only to be preempted by them.
-        is_recent &= self._node_types_due_s > -math.inf or not has_policy_reader
+        is_recent &= not self._is_awaiting_node_types
         if is_recent and not is_urgent and (call := self._holders.plan_call(now_s)):
             return call
         if now_s >= self._node_types_due_s and self._is_listing_valid and not is_urgent:
@@ -243,7 +250,9 @@ class Bridge:
         self._policy_due_s = now_s if order.kind == "standing" else self._policy_due_s  # It may have changed.
 
     def handle_node_types(self, node_types: dict[str, NodeType], now_s: float) -> None:
-        self._called_at_s, self._node_types_due_s = now_s, now_s + NODE_TYPE_INTERVAL_S
+        if not self._is_awaiting_node_types:  # Otherwise a restart would cost a second `CALL_INTERVAL_S`.
+            self._called_at_s = now_s
+        self._node_types_due_s = now_s + NODE_TYPE_INTERVAL_S
         self._listing_errors.pop(ListNodeTypes, None)
         self._holders.update_node_types(node_types)
 

@@ -20,6 +20,7 @@ MIN_CHECK_TIMEOUT_S, MAX_CHECK_TIMEOUT_S, CHECK_TIMEOUT_FRACTION = (
     0.1,
 )  # Of the time until the deadline.
 _MAX_PASSED_COUNT = 1000
+MAX_PATH_LENGTH = 4096
 # The arguments are PATH, the working directory, and pairs of a kind and a path.
 _CHECK_SCRIPT = r"""
 reject() { printf 'missing: %s\n' "$*"; exit; }
@@ -94,11 +95,23 @@ def _list_arguments(job_id: str, transfer: Transfer, interpreter_line: bytes) ->
         arguments += ["program", program]
     if "%" not in (path := paths.get("StdIn", "%")):
         arguments += ["input", path]
-    for path in {os.path.join(paths["WorkDir"], paths[key]) for key in ("StdOut", "StdErr") if key in paths}:
-        # The name of a directory can depend on the job's id or node. A Prolog may create that one.
-        if not re.search(rf"%|(?<!\d){job_id}(?!\d)", os.path.dirname(path)):
+    keys = {os.path.join(paths["WorkDir"], paths[key]): key for key in ("StdErr", "StdOut") if key in paths}
+    for path, key in keys.items():
+        if not _has_own_directory(job_id, key, path):
             arguments += ["new_output" if creates_output_directories() else "output", path]
     return arguments
+
+
+def _has_own_directory(job_id: str, key: str, path: str) -> bool:
+    """Return whether the directory of `path` is named after the job's id or node. A Prolog may create it.
+
+    `scontrol` has replaced the id's pattern in `path`, and `squeue` shows the field `key` as submitted.
+    """
+    directory = os.path.dirname(path)
+    if "%" in directory or job_id not in directory:
+        return "%" in directory
+    pattern = run_command(["squeue", "--noheader", f"--jobs={job_id}", f"--Format={key}:{MAX_PATH_LENGTH}"])
+    return re.search(r"%\d*[AJj]", os.path.dirname(pattern)) is not None
 
 
 def _run_in_holder(

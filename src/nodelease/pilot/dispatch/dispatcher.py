@@ -17,6 +17,7 @@ from nodelease.pilot.dispatch.free_slots import FreeSlots, create_launch
 from nodelease.pilot.dispatch.known_directories import KnownDirectories
 from nodelease.pilot.dispatch.node_health import NodeHealth
 from nodelease.pilot.dispatch.placement import Placement
+from nodelease.pilot.dispatch.preemption import EXIT_TIMEOUT_S, Preemption
 from nodelease.pilot.dispatch.session import RunningAttempt, Session
 from nodelease.pilot.dispatch.window import LaunchWindow
 from nodelease.pilot.queue.entries import Capacity, Shape, TaskStatus, is_failure
@@ -41,6 +42,7 @@ from nodelease.protocol.attempts import (
     RenewLease,
     create_uncollected_outcome,
 )
+from nodelease.protocol.upgrades import is_outdated_agent
 
 MAX_TICK_GAP_S = 1.0  # A longer gap between two ticks is a pause of this process.
 STALL_FRACTION = 0.5  # Of `node_timeout_s`. A connection that is silent for this long is replaced.
@@ -96,7 +98,7 @@ class Dispatcher:
         self._incarnation = incarnation
         self._timeouts = timeouts
         self._unobserved_period_s = allocation.unobserved_period_s
-        self._reclaim_grace_s = policy.reclaim_grace_s
+        self.reclaim_grace_s = policy.reclaim_grace_s
         self._allocation_start_time = policy.allocation_start_time
         self._holder_time_limit_s = holder_time_limit_s
         self._leases = allocation.lease_timeouts or timeouts.lease_timeouts
@@ -108,6 +110,7 @@ class Dispatcher:
         # By connected node: the time of the first question after the latest message from it.
         self._silent_since_active_s: dict[str, float] = {}
         self._free_slots = FreeSlots(queue, self.window, self.placement)
+        self._preemption = Preemption(queue, self.window, self.placement, self.granted_sessions)
         self._known_directories = KnownDirectories(queue)
         self._effects: list[Send | Connect] = []
         self._confirmations: deque[tuple[int, str, list[AttemptId]]] = deque()
@@ -241,6 +244,7 @@ class Dispatcher:
         self.queue.committed_position = position
         if self.window.handle_commit():
             self._free_slots.mark_all_dirty()
+            self._preemption.is_due = True
 
     def record_opened_generation(self) -> None:
         """No grant from before a restore has a lease permit any more."""
@@ -261,12 +265,13 @@ class Dispatcher:
         for session in self._list_sessions():
             if (is_isolated or self.has_queued_handshakes) and session.unanswered_since_active_s is not None:
                 session.unanswered_since_active_s = self._active_s
+            session.is_silent = self.is_silent(session)
             stop_active_s = max(session.scheduler_stop_active_s, session.pilot_stop_active_s)
             if stop_active_s < math.inf:
                 permit_stop_active_s = session.permit_stop_active_s
                 if session.record.epoch < self.queue.generation_base:
                     permit_stop_active_s = self._generation_opened_active_s
-                elif permit_stop_active_s == math.inf and self.is_silent(session):
+                elif permit_stop_active_s == math.inf and session.is_silent:
                     self.unrevoked_sessions.append(session)
                 if self._has_lease_expired(stop_active_s, permit_stop_active_s):
                     self._end_session(session, now_s, have_attempts_started=True)
@@ -274,6 +279,8 @@ class Dispatcher:
             if now_s >= session.next_probe_s:
                 self._probe_agent(session, now_s)
         self._replace_stalled_connections()
+        self.placement.remove_invalid_claims(now_s, clock_offset_s)
+        self._preemption.handle_tick()
 
     def dispatch(self, now_s: float) -> None:
         """Send what waited for a commit, fill free slots, and refill the launch window."""
@@ -292,13 +299,29 @@ class Dispatcher:
                 queue.append(Withdrawn(task_id, may_have_started=True, is_counted=is_counted))
             self.held_task_ids.clear()
         if self.is_active and not self._may_unlogged_attempts_run():
-            for session, task in self._free_slots.iterate_matches(now_s, self.clock_offset_s):
-                authority = self._create_authority(session)
-                launch = create_launch(authority, task, queue, session.record.node, self._queue_id)
-                self._effects.append(Send(session.record.node, launch))
-                self._place_attempt(session, task, now_s)
-                self.health.record_start(session.record.node, task, now_s)
+            if queue.ready.has_new_tasks:  # One of them may have a claim on a slot that has just become free.
+                self.window.refill(self._slot_count)
+            self._launch_tasks(now_s)
+            if self._preemption.is_due and not self._free_slots.is_interrupted:
+                self._preempt_attempts(now_s)
             self.window.refill(self._slot_count)
+
+    def _launch_tasks(self, now_s: float) -> None:
+        for session, task in self._free_slots.iterate_matches(now_s, self.clock_offset_s):
+            authority = self._create_authority(session)
+            launch = create_launch(authority, task, self.queue, session.record.node, self._queue_id)
+            self._effects.append(Send(session.record.node, launch))
+            self._place_attempt(session, task, now_s)
+            self.health.record_start(session.record.node, task, now_s)
+
+    def _preempt_attempts(self, now_s: float) -> None:
+        for session, victims in self._preemption.iterate_claims(now_s, self.clock_offset_s):
+            self._free_slots.add_session(session)
+            for task in victims:
+                attempt_id = AttemptId(task.id, task.attempt)
+                cancel = Cancel(self._create_authority(session), attempt_id, self.placement.notice_s)
+                self._effects.append(Send(session.record.node, cancel))
+        self._launch_tasks(now_s)
 
     def _may_unlogged_attempts_run(self) -> bool:
         """After a restore, a node that is cut off runs attempts that the log lacks until its lease ends."""
@@ -343,6 +366,7 @@ class Dispatcher:
             if description.holder is not None and description.holder.lifetime_s > 0:
                 session.holder_lifetime_s = description.holder.lifetime_s
             session.capacity = Capacity(description.slots, description.memory_mb, description.gpus)
+            session.is_outdated = is_outdated_agent(description)
             self.granted_sessions[node] = session
             self._mark_changed(session)
 
@@ -431,6 +455,13 @@ class Dispatcher:
                     self._cancellations.append((self.queue.position, task))
         for task_id in sorted(missing_ids):
             self._withdraw_attempt(session, self.queue.tasks[task_id], now_s)
+        # A notice may have been lost, or an earlier incarnation may have sent it.
+        exit_by_s = now_s + self.placement.notice_s + EXIT_TIMEOUT_S
+        session.preempted_until_s = {
+            task_id: session.preempted_until_s.get(task_id, exit_by_s)
+            for task_id in message.preempted_task_ids
+            if task_id in session.attempts
+        }
         self._mark_known(session)
         self._mark_changed(session)
         self._close_if_unused(session)
@@ -477,7 +508,7 @@ class Dispatcher:
             self.queue.append_barrier()
             attempt_ids = [outcome.attempt_id for outcome in outcomes]
             self._confirmations.append((self.queue.position, node, attempt_ids))
-        if any(outcome.epoch < self.queue.generation_base for outcome in outcomes):
+        if (base := self.queue.generation_base) and any(outcome.epoch < base for outcome in outcomes):
             # A restore repeats attempt ids, so the confirmation must precede the node's next `Launch`.
             for session in sessions.values():
                 session.position = self.queue.position
@@ -488,19 +519,22 @@ class Dispatcher:
         if outcome.is_revalidated:
             self.queue.written_results.remove_results(session.record.node, attempt.task.revalidated_ids)
         attempt.task.revalidated_ids = ()
-        outcome = self._known_directories.classify_outcome(session, attempt.task.entry, outcome, now_s)
+        if outcome.is_directory_missing:
+            outcome = self._known_directories.classify_outcome(session, attempt.task.entry, outcome, now_s)
         if attempt.task.is_cancel_requested and outcome.kind in ("exited", "timed_out"):
             # It has ended before the `Cancel` reached its node, and the cancellation may be acknowledged.
             outcome = replace(outcome, kind="cancelled", node_error="", is_directory_missing=False)
         if is_failure(outcome):
             attempt.task.failed_at_s = now_s
-        is_unsaved = outcome.kind == "reclaimed" and not outcome.saved_s
+        is_unsaved = outcome.kind == "reclaimed" and not (outcome.saved_s or outcome.is_preempted)
         self.queue.append(Ended(outcome, is_unsaved and self._has_outlasted_holder(session, outcome, now_s)))
+        if attempt.task.phase == "running":
+            self.placement.claim_for_dependents(session, attempt.task, now_s)
 
     def _has_outlasted_holder(self, session: Session, outcome: Outcome, now_s: float) -> bool:
         remaining_s = session.end_time_s - self.clock_offset_s - now_s
         # The scheduler reclaims a holder's node `reclaim_grace_s` before its end.
-        is_at_end = remaining_s <= self._reclaim_grace_s + self.placement.notice_s + END_TOLERANCE_S
+        is_at_end = remaining_s <= self.reclaim_grace_s + self.placement.notice_s + END_TOLERANCE_S
         lifetimes, available_s = self.placement.holder_lifetimes, outcome.duration_s + max(0.0, remaining_s)
         return (
             is_at_end
@@ -543,7 +577,8 @@ class Dispatcher:
         """End the attempts that will get no outcome. Every process of `session` is known to be dead."""
         if have_attempts_started and session.has_unknown_attempts:
             self._unlocated_task_ids |= self.held_task_ids
-        for task, started_at_s, _ in list(session.attempts.values()):
+        for attempt in list(session.attempts.values()):
+            task, started_at_s = attempt.task, attempt.started_at_s
             if task.id in unsaved_ids:
                 continue
             if have_attempts_started:

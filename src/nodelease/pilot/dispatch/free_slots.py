@@ -12,11 +12,13 @@ from nodelease.pilot.queue.recent_publications import get_bounds
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.queue.written_results import EXTRA_RESULT_COUNT
 from nodelease.protocol.attempts import AttemptId, Authority, Launch, ResultTarget
+from nodelease.protocol.containers import mark_container
 from nodelease.results.directories import format_marker_suffix, get_submitted_command, wrap_command
 
 # One call of `iterate_matches` compares about this many tasks with a node, so that the event loop goes on.
 MAX_COMPARISON_COUNT = 20_000
 LAUNCH_COMPARISON_COUNT = 50  # What a launch counts as, and one more for each KiB of its command.
+MAX_BATCH_COUNT = 16  # Of the tasks that are taken for a node between two checks of that limit.
 
 
 class FreeSlots:
@@ -56,10 +58,22 @@ class FreeSlots:
                     break
                 budget -= len(candidates)
                 self.is_interrupted = budget <= 0
+                if len(candidates) == 1 and (
+                    tasks := self._placement.take_uncontested_tasks(
+                        session, candidates[0][1], MAX_BATCH_COUNT
+                    )
+                ):
+                    for task in tasks:
+                        budget -= LAUNCH_COMPARISON_COUNT + task.entry.byte_count // 1024
+                        yield session, task
+                    self.is_interrupted, candidates = budget <= 0, self._window.list_candidates()
+                    continue
                 selection = self._placement.select_task(session, candidates, now_s, clock_offset_s)
                 if selection is None:
                     break
                 self._window.take_task(*selection)
+                if self._placement.claimed_sessions:
+                    self._placement.remove_claim(selection[0][2])
                 task = self._queue.tasks[selection[0][2]]
                 budget -= LAUNCH_COMPARISON_COUNT + task.entry.byte_count // 1024
                 self.is_interrupted = budget <= 0
@@ -75,8 +89,8 @@ def create_launch(
     """It sets `task.revalidated_ids`."""
     entry, spec, task.revalidated_ids = task.entry, task.entry.spec, ()
     command = create_command(spec, entry.submission)
-    result_target = None
-    if (argv := get_submitted_command(spec)) != spec.command:
+    result_target, argv = None, get_submitted_command(spec) if spec.environment else spec.command
+    if argv != spec.command:
         original_id = entry.get_original_id(task.id)
         marker_suffix = format_marker_suffix(queue_id, authority.epoch)
         result_target = ResultTarget(
@@ -86,8 +100,13 @@ def create_launch(
             task_digest=entry.compute_digest(task.id),
         )
         command = replace(command, argv=wrap_command(argv, original_id))
-    stale_directories = queue.recent_publications.list_result_directories(entry.dependencies)
-    optional_directories = queue.recent_publications.list_optional_directories(entry.dependencies)
+    if spec.container is not None:
+        command = mark_container(command, spec.container, len(command.argv) - len(argv))
+    stale_directories: tuple[str, ...] = ()
+    optional_directories: tuple[str, ...] = ()
+    if queue.recent_publications.by_staging_directory:
+        stale_directories = queue.recent_publications.list_result_directories(entry.dependencies)
+        optional_directories = queue.recent_publications.list_optional_directories(entry.dependencies)
     if (entry.dependencies or result_target) and node in (results := queue.written_results).by_node:
         extra_count = EXTRA_RESULT_COUNT if result_target else 0
         parent_ids, extra_ids = results.select_results(node, get_bounds(entry.dependencies), extra_count)
@@ -99,12 +118,12 @@ def create_launch(
         authority,
         AttemptId(task.id, task.attempt),
         command,
-        entry.get_array_index(task.id),
+        entry.get_array_index(task.id) if spec.array else None,
         spec.slots,
         spec.memory_mb,
         spec.gpus,
         spec.time_limit_s,
         stale_directories,
-        optional_directories=optional_directories,
-        result_target=result_target,
+        optional_directories,
+        result_target,
     )

@@ -20,8 +20,6 @@ class KnownDirectories:
 
     def classify_outcome(self, session: Session, entry: Entry, outcome: Outcome, now_s: float) -> Outcome:
         """Return `outcome`, as an ordinary `node_error` if the directory that it misses has existed."""
-        if not outcome.is_directory_missing:
-            return outcome
         key = hash_directories(entry)
         is_known = key in self._queue.used_directories.hashes or key in self._directories.hashes
         if is_known or any(

@@ -7,7 +7,9 @@ often than chance explains. journal/faulty-nodes.md has the alternatives.
 
 import math
 from collections import OrderedDict
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+
+from msgspec import Struct, field
 
 from nodelease.pilot.dispatch.session import RunningAttempt, Session
 from nodelease.pilot.queue.entries import POOL_VARIABLE, Program, TaskStatus, is_failure
@@ -26,7 +28,7 @@ MAX_PROGRAM_COUNT = 256  # The least recently started one is forgotten.
 
 
 @dataclass(slots=True)
-class _Streak:
+class Streak:
     """Consecutive failures on one node."""
 
     started_at_s: float
@@ -36,16 +38,17 @@ class _Streak:
     delay_s: float = 0.0
     next_start_s: float = 0.0
     cause: str = ""  # Of the latest failure.
+    last_attempt_count: int = 0  # Of the tasks that have started their last attempt since it became long.
+    last_attempt_at_s: float = -math.inf  # The latest such start.
 
 
-@dataclass(slots=True)
-class _Series:
+class _Series(Struct, gc=False):
     """The outcomes of one program, or of all starts, on every node."""
 
     max_delay_s: float
     nodes: set[str] = field(default_factory=set)  # Granted nodes on which it was started.
     failing_nodes: set[str] = field(default_factory=set)  # Those of `nodes` that have a streak.
-    streaks: dict[str, _Streak] = field(default_factory=dict)  # By node; retained after its grant ends.
+    streaks: dict[str, Streak] = field(default_factory=dict)  # By node; retained after its grant ends.
     success_started_at_s: float = -math.inf  # The latest start of a successful attempt.
     # Decayed counts of the successes, and of the failures in streaks that a success has ended.
     success_weight: float = 0.0
@@ -73,8 +76,8 @@ class _Series:
             self.failure_weight += streak.length
             self.failing_nodes.discard(node)
 
-    def record_failure(self, node: str, cause: str, now_s: float) -> _Streak:
-        streak = self.streaks.get(node) or self.streaks.setdefault(node, _Streak(now_s, now_s))
+    def record_failure(self, node: str, cause: str, now_s: float) -> Streak:
+        streak = self.streaks.get(node) or self.streaks.setdefault(node, Streak(now_s, now_s))
         self.failing_nodes.add(node)
         streak.length, streak.cause = streak.length + 1, cause
         if self.success_started_at_s > streak.unconfirmed_at_s:
@@ -85,7 +88,7 @@ class _Series:
         streak.next_start_s = now_s + streak.delay_s
         return streak
 
-    def find_improbable_streak(self, node: str) -> _Streak | None:
+    def find_improbable_streak(self, node: str) -> Streak | None:
         """Return the streak of `node` unless the program's failure rate, or most other nodes, explain it."""
         streak = self.streaks.get(node)
         if streak is None or 2 * len(self.failing_nodes) > len(self.nodes):
@@ -112,10 +115,11 @@ class NodeHealth:
         streak = series.find_improbable_streak(node) if series is not None and series.streaks else None
         return streak is None or now_s >= streak.next_start_s
 
-    def count_consecutive_failures(self, node: str, program: Program) -> int:
-        """Return those of the starts on `node`, or of the attempts of `program` there if they are more."""
+    def find_longest_streak(self, node: str, program: Program) -> Streak | None:
+        """Return that of the starts on `node`, or that of the attempts of `program` there."""
         all_series = filter(None, (self._starts, self._programs.get(program)))
-        return max((each.streaks[node].length for each in all_series if node in each.streaks), default=0)
+        streaks = (each.streaks[node] for each in all_series if node in each.streaks)
+        return max(streaks, key=lambda streak: streak.length, default=None)
 
     def is_throttled(self, node: str, program: Program) -> bool:
         return node in self._starts.streaks or self._find_improbable_streak(node, program) is not None
@@ -139,9 +143,12 @@ class NodeHealth:
             series = self._programs[program] = _Series(MAX_DELAY_S)
             if len(self._programs) > MAX_PROGRAM_COUNT:
                 self._programs.popitem(last=False)
-        if len(self._programs) > 1:
+        else:
             self._programs.move_to_end(program)
         series.record_start(node, now_s)
+        streak = self.find_longest_streak(node, program) if task.history and task.is_last_retry else None
+        if streak is not None and streak.length >= MIN_STREAK_LENGTH:
+            streak.last_attempt_count, streak.last_attempt_at_s = streak.last_attempt_count + 1, now_s
 
     def record_outcome(
         self, session: Session, attempt: RunningAttempt, outcome: Outcome, now_s: float
@@ -188,7 +195,7 @@ class NodeHealth:
             series.nodes -= nodes
             series.failing_nodes -= nodes
 
-    def _find_improbable_streak(self, node: str, program: Program) -> _Streak | None:
+    def _find_improbable_streak(self, node: str, program: Program) -> Streak | None:
         series = self._programs.get(program)
         return None if series is None else series.find_improbable_streak(node)
 
@@ -202,7 +209,7 @@ class NodeHealth:
                 f"{streak.length} attempts in a row failed here while others succeeded elsewhere: {cause}"
             )
             # If the node returns, it is throttled but needs new evidence, because it may be repaired.
-            series.streaks[node] = _Streak(now_s, now_s, streak.length, cause=cause)
+            series.streaks[node] = Streak(now_s, now_s, streak.length, cause=cause)
 
 
 def _has_surviving_attempt(

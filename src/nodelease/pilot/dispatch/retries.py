@@ -2,13 +2,15 @@
 
 from collections.abc import Mapping
 
-from nodelease.pilot.dispatch.node_health import MIN_STREAK_LENGTH, NodeHealth
+from nodelease.pilot.dispatch.node_health import NodeHealth
 from nodelease.pilot.dispatch.session import Session
 from nodelease.pilot.queue.entries import TaskStatus, is_failure
 
 OTHER_NODE_WAIT_S = 60.0  # A retry waits this long for a node on which the task has not failed.
 # The same for a last attempt if the node's latest one has failed. The other nodes' tasks may wait for it.
 LAST_ATTEMPT_WAIT_S = 300.0
+# After a long streak, the node may be broken. The time between its last attempts doubles up to this.
+MAX_LAST_ATTEMPT_INTERVAL_S = 3600.0
 MIN_RESTART_DELAY_S = 0.125  # After a `node_error`. It doubles with each one of the task.
 MAX_RESTART_DELAY_S = 60.0
 
@@ -35,11 +37,12 @@ class RetryPolicy:
             return True
         if waited_s >= OTHER_NODE_WAIT_S:
             is_last_attempt = task.count_own_failures() >= task.entry.spec.retries
-            failure_count = self._health.count_consecutive_failures(node, task.entry.program)
-            if not (is_last_attempt and failure_count):
+            streak = self._health.find_longest_streak(node, task.entry.program)
+            if not is_last_attempt or streak is None:
                 return True
-            # After a longer streak, the node would fail every waiting task for good.
-            if waited_s >= LAST_ATTEMPT_WAIT_S and failure_count < MIN_STREAK_LENGTH:
+            interval_s = LAST_ATTEMPT_WAIT_S * 2 ** min(streak.last_attempt_count - 1, 16)
+            next_start_s = streak.last_attempt_at_s + min(interval_s, MAX_LAST_ATTEMPT_INTERVAL_S)
+            if waited_s >= LAST_ATTEMPT_WAIT_S and now_s >= next_start_s:
                 return True
         return not any(
             rank_node(name) < rank

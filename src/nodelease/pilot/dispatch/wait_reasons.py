@@ -65,6 +65,8 @@ def _explain_wait_for_slot(dispatcher: Dispatcher, entry: Entry, task_id: int) -
             f"{placement.holder_lifetimes.longest_lifetime_s:.0f} s for which a holder job keeps a node; "
             "cancel the task, or have the site raise holder_time_limit_s"
         )
+    if (claimed := placement.claimed_sessions.get(task_id)) is not None and claimed.preempted_until_s:
+        return f"waiting for the end of the tasks that it preempts on {claimed.record.node}"
     task = dispatcher.queue.tasks.get(task_id)
     failures = [record for record in task.history if is_failure(record.outcome)] if task else []
     if failures and (error := failures[-1].outcome.node_error):
@@ -78,10 +80,14 @@ def _explain_wait_for_slot(dispatcher: Dispatcher, entry: Entry, task_id: int) -
     for node, session in dispatcher.granted_sessions.items():
         if dispatcher.is_silent(session):
             return f"the agent of {node} at {session.record.address} does not answer the pilot"
-        if session.has_capacity_for(entry.shape):
+        if not session.supports_task(spec):
+            reason = f"the agent of {node} must be upgraded to start a task with preempt or a container"
+        elif session.has_capacity_for(entry.shape):
             if throttle := dispatcher.health.explain_throttle(node, entry.program):
                 return throttle
             if not placement.ends_in_time(session, task_id, dispatcher.now_s, dispatcher.clock_offset_s):
                 duration_s, _ = dispatcher.queue.predict_duration(task_id)
                 reason = f"waiting for a free slot on a node that stays for the predicted {duration_s:.0f} s"
+            elif session.claims or placement.is_reserved(session):
+                reason = f"the free slots of {node} are kept for a task that is ahead in the queue"
     return reason

@@ -99,16 +99,15 @@ class TaskWorkload:
             return NodeCost(node, 0, 0.0)
         start_time_sum_s = penalty_s = 0.0
         expected_ends = []
-        for task, started_at_s, saved_s in session.attempts.values():
+        for attempt in session.attempts.values():
+            task, started_at_s, saved_s = attempt.task, attempt.started_at_s, attempt.saved_s
             if task.id in session.unsaved_task_ids:
                 continue
             # A kill loses only the work since the latest checkpoint, as if the attempt had started then.
             slots, start_time_s = task.entry.spec.slots, started_at_s + saved_s + clock_offset_s
             start_time_sum_s += slots * start_time_s
             duration_s, is_reliable = self._queue.predict_duration(task.id)
-            # Lost work is a sunk cost, so it only counts beyond one whole attempt, to prevent starvation.
-            lost_s = sum(task.list_killed_durations())
-            penalty_s += slots * max(lost_s - (duration_s if is_reliable else 0.0), 0.0)
+            penalty_s += slots * self._queue.compute_penalty_s(task)
             if is_reliable:
                 expected_ends.append((start_time_s, start_time_s - saved_s + duration_s, slots))
         return NodeCost(node, session.used_slots, start_time_sum_s, penalty_s, expected_ends, self._refill_s)
@@ -182,4 +181,5 @@ class TaskWorkload:
             self._wait_reason[1] if queue.counts["queued"] else "",
             queue.worker_slot_s,
             queue.killed_worker_count,
+            preempted_slot_s=queue.preempted_slot_s,
         )

@@ -18,6 +18,7 @@ from msgspec import Struct
 
 from nodelease.pilot.log import version1
 from nodelease.pilot.log.segments import (
+    KeyRange,
     Locations,
     QueueStorage,
     SegmentStore,
@@ -88,8 +89,10 @@ class QueueLog:
         self._byte_count = self._key_count = 0  # Of the log since the latest capture.
         self._snapshot_byte_count = 0
         self.unarchived_result_byte_count = 0  # Of the stored snapshot's pages.
+        self.written_byte_count = 0  # Of all batches of this process, as they are stored.
         self._uncommitted_writer: SnapshotWriter | None = None
         self._capture: _Capture | None = None
+        self._attached_changes: tuple[dict[str, bytes], list[KeyRange]] = ({}, [])
 
     @property
     def has_capture(self) -> bool:
@@ -132,12 +135,17 @@ class QueueLog:
         if is_due and self._capture is None:
             self._uncommitted_writer = SnapshotWriter(queue)
 
+    def attach_changes(self, puts: dict[str, bytes], delete_ranges: list[KeyRange]) -> None:
+        """The next `write_batch` applies them to the store in the transaction that completes its batch."""
+        self._attached_changes = puts, delete_ranges
+
     async def write_batch(self, records: list[Record]) -> None:
         """Return when `records` are durable. Without records, only confirm that this writer is not fenced."""
+        changes, self._attached_changes = self._attached_changes, ({}, [])
         if records:
-            await self._write_parts(records)
+            await self._write_parts(records, *changes)
         else:
-            await self._storage.commit({})
+            await self._storage.commit(*changes)
         if (writer := self._uncommitted_writer) is not None:
             self._next_sequence = max(1, self._next_sequence)
             self._capture, self._uncommitted_writer = _Capture(writer, self._next_sequence - 1), None
@@ -173,7 +181,9 @@ class QueueLog:
             page.length for pages in buckets for page in pages if page.segment in numbers
         )
 
-    async def _write_parts(self, records: list[Record]) -> None:
+    async def _write_parts(
+        self, records: list[Record], puts: dict[str, bytes], delete_ranges: list[KeyRange]
+    ) -> None:
         encoded = ENCODER.encode(records)
         self._byte_count += len(encoded)
         is_compressed = len(encoded) > MAX_INLINE_COMPRESSION_BYTES and any(
@@ -182,10 +192,11 @@ class QueueLog:
         data = await self._compress(encoded, 0 if is_compressed else 1)
         for start in range(0, len(data), MAX_PART_BYTES):
             stop = start + MAX_PART_BYTES
-            part = (
-                _HEADER.pack(LOG_FORMAT_VERSION, start == 0, stop >= len(data), _RECORDS) + data[start:stop]
-            )
-            await self._storage.commit({self._format_key(self._next_sequence): part})
+            is_last = stop >= len(data)
+            part = _HEADER.pack(LOG_FORMAT_VERSION, start == 0, is_last, _RECORDS) + data[start:stop]
+            part_puts = {self._format_key(self._next_sequence): part, **(puts if is_last else {})}
+            await self._storage.commit(part_puts, delete_ranges if is_last else ())
+            self.written_byte_count += len(part)
             self._next_sequence += 1
             self._key_count += 1
 

@@ -62,6 +62,7 @@ class _State(Struct):
     worker_slot_s: float = 0.0
     killed_worker_count: int = 0
     written_results: ResultsByNode = {}
+    preempted_slot_s: float = 0.0
 
 
 class _SavedList(Struct, array_like=True):
@@ -133,6 +134,7 @@ class SnapshotWriter:
         state.leased_ranges = {id: list(ranges) for id, ranges in queue.leased_ranges.items()}
         state.used_directories = list(queue.used_directories.hashes)
         state.worker_slot_s, state.killed_worker_count = queue.worker_slot_s, queue.killed_worker_count
+        state.preempted_slot_s = queue.preempted_slot_s
         state.written_results = queue.written_results.by_node
         self._state = Raw(ENCODER.encode(state))
         self._list_lengths = list(map(len, queue.paged_lists))
@@ -231,6 +233,7 @@ async def restore_queue(snapshot: Snapshot, source: PageSource) -> TaskQueue:
     queue.next_id, queue.counts = state.next_id, state.counts
     queue.killed_slot_s, queue.completed_slot_s = state.killed_slot_s, state.completed_slot_s
     queue.worker_slot_s, queue.killed_worker_count = state.worker_slot_s, state.killed_worker_count
+    queue.preempted_slot_s = state.preempted_slot_s
     queue.sessions = {(record.node, record.epoch): record for record in state.sessions}
     queue.incomplete_output_ids = state.incomplete_output_ids
     queue.unlocated_task_ids = state.unlocated_task_ids

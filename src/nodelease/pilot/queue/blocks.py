@@ -30,7 +30,7 @@ DECODED_ENTRY_BYTES = 100  # The memory of an entry in a decoded block, besides 
 StoredDependency = tuple[int, int, bool]
 
 
-class NewEntry(NamedTuple):
+class NewEntry(Struct, gc=False):
     spec: TaskSpec
     encoded_spec: Raw
     submission: SubmissionContext
@@ -112,8 +112,11 @@ def pack_block(entries: Sequence[NewEntry]) -> PackedBlock:
     runs_by_lane: dict[tuple[Shape, tuple[StoredDependency, ...]], list[list[int]]] = {}
     offset, has_arrays = 0, False
     context_indexes: dict[bytes, int] = {}  # By encoding.
-    for index, (spec, _, submission, dependencies) in enumerate(entries):
-        if not index or entries[index - 1].submission != submission:
+    submission = None
+    for index, entry in enumerate(entries):
+        spec, dependencies = entry.spec, entry.dependencies
+        if entry.submission is not submission and entry.submission != submission:
+            submission = entry.submission
             context_index = context_indexes.setdefault(_SPEC_ENCODER.encode(submission), len(page.contexts))
             if context_index == len(page.contexts):
                 page.contexts.append(submission)
@@ -197,12 +200,18 @@ class _DecodedBlock:
             if offsets:
                 index = bisect_right(offsets, index) - 1
                 task_id = self.ids.start + offsets[index]
-            spec, encoded, submission, dependencies = self._decode_entry(index)
+            spec, dependencies = (stored := self._decode_entry(index)).spec, stored.dependencies
             ids = range(task_id, task_id + count_tasks(spec))
             id_ranges = resolve_dependencies(dependencies, self.ids.start) if dependencies else ()
-            byte_count = len(encoded) + self._context_byte_count
+            byte_count = len(stored.encoded_spec) + self._context_byte_count
             self._latest = Entry(
-                spec, submission, ids, compute_shape(spec), id_ranges, compute_program(spec), byte_count
+                spec,
+                stored.submission,
+                ids,
+                compute_shape(spec),
+                id_ranges,
+                compute_program(spec),
+                byte_count,
             )
         return self._latest
 
@@ -211,7 +220,7 @@ class _DecodedBlock:
         entries = list(map(self._decode_entry, range(len(self._page.specs))))
         for index, dependencies in self._page.dependencies.items():
             absolute = tuple((*ids, False) for ids in resolve_dependencies(dependencies, self.ids.start))
-            entries[index] = entries[index]._replace(dependencies=absolute)
+            entries[index].dependencies = absolute
         return entries
 
     def _decode_entry(self, index: int) -> NewEntry:

@@ -35,6 +35,7 @@ class Shape(NamedTuple):
     memory_mb: int
     gpus: int
     estimate_exponent: int | None
+    preempt: bool = False
 
 
 class Capacity(NamedTuple):
@@ -103,6 +104,7 @@ class Entry(Struct, frozen=True, eq=False, gc=False):
             sorted(command.environment.items()),
             command.worker_request,
             self.get_array_index(task_id),
+            *([] if self.spec.container is None else [self.spec.container]),
         )
         return hashlib.sha256(msgspec.json.encode(content)).hexdigest()[:16]
 
@@ -141,6 +143,11 @@ class TaskStatus(Struct, eq=False, gc=False):
         """Whether the last attempt of `history` waits for the publication of its result directory."""
         return self.phase == "running" and self.placement is None
 
+    @property
+    def is_last_retry(self) -> bool:
+        """Whether it has failed, and another failure would be its result."""
+        return self.count_own_failures() >= max(self.entry.spec.retries, 1)
+
     def get_rank(self) -> Rank:
         return (-self.entry.spec.priority, 0 if self.list_killed_durations() else 1, self.id)
 
@@ -176,13 +183,19 @@ def _is_interpreter(executable: str) -> bool:
 def compute_program(spec: TaskSpec) -> Program:
     command, script = get_submitted_command(spec), ""
     if _is_interpreter(command[0]):
-        script = next((argument for argument in command[1:4] if argument[:1] != "-"), "")
+        for argument in command[1:4]:
+            if argument[:1] != "-":
+                script = argument
+                break
     return (command[0], script, spec.slots, spec.memory_mb, spec.gpus)
+
+
+_get_shape = functools.lru_cache(maxsize=256)(Shape)  # A lookup is faster than a named tuple's constructor.
 
 
 def compute_shape(spec: TaskSpec) -> Shape:
     exponent = None if spec.estimate_s is None else math.frexp(spec.estimate_s)[1]
-    return Shape(spec.slots, spec.memory_mb, spec.gpus, exponent)
+    return _get_shape(spec.slots, spec.memory_mb, spec.gpus, exponent, spec.preempt)
 
 
 def list_index_ranges(spec: TaskSpec) -> list[range]:

@@ -12,6 +12,8 @@ class NodeLosses:
 
     def record_attempt(self, entry: Entry, attempt: AttemptRecord) -> None:
         outcome, key = attempt.outcome, (attempt.node, attempt.outcome.epoch)
+        if outcome.is_preempted:
+            return
         if outcome.kind in ("reclaimed", "lost") and (slot_s := self._open_slot_s.get(key, 0.0)) is not None:
             is_worker = POOL_VARIABLE in entry.spec.environment
             self._open_slot_s[key] = None if is_worker else slot_s + entry.spec.slots * get_unsaved_s(outcome)

@@ -16,7 +16,14 @@ from nodelease.pilot.queue.blocks import Block, resolve_dependencies, unpack_lan
 from nodelease.pilot.queue.entries import IdRange, Rank, Shape, TaskStatus
 from nodelease.pilot.queue.range_index import RangeIndex
 from nodelease.pilot.queue.records import Abandoned
-from nodelease.pilot.queue.states import IS_PENDING, IS_UNFINISHED, IS_UNSUCCESSFUL, PENDING, StateColumn
+from nodelease.pilot.queue.states import (
+    IS_NOT_PENDING,
+    IS_PENDING,
+    IS_UNFINISHED,
+    IS_UNSUCCESSFUL,
+    PENDING,
+    StateColumn,
+)
 
 Job = Iterator[int]  # Yields the approximate microseconds of each step.
 LANE_COST_US = 4
@@ -80,6 +87,7 @@ class _Dependency(Struct, gc=False):
 class ReadyIndex:
     def __init__(self, states: StateColumn, jobs: deque[Job], append: Callable[[Abandoned], None]) -> None:
         self.groups: dict[Shape, TaskGroup] = {}
+        self.has_new_tasks = False  # A group has got one. The launch window clears it.
         self._states, self._jobs, self._append = states, jobs, append
         self._lanes: dict[Block, list[Lane]] = {}
         self._task_dependencies: dict[int, _Dependency] = {}
@@ -98,6 +106,15 @@ class ReadyIndex:
 
     def requeue_task(self, task: TaskStatus) -> None:
         heapq.heappush(self.get_group(task.entry.shape).heap, (task.get_rank(), 0, None))
+        self.has_new_tasks = True
+
+    def is_last_dependency(self, task_id: int) -> bool:
+        """Return whether the success of this unfinished task would complete an item of some `after`."""
+        by_range = self._range_dependencies
+        return task_id in self._task_dependencies or any(
+            by_range.values[id_range].unfinished_count == 1
+            for id_range in by_range.list_overlapping_ranges(task_id, task_id)
+        )
 
     def get_next_rank(self, group: TaskGroup, tasks: dict[int, TaskStatus]) -> Rank | None:
         heap = group.heap
@@ -114,6 +131,14 @@ class ReadyIndex:
                     continue
             heapq.heappop(heap)
         return None
+
+    def list_next_ids(self, group: TaskGroup, max_count: int) -> range:
+        """Return the task of the latest `get_next_rank`, and the consecutive ones after it in its lane."""
+        (_, _, task_id), _, lane = group.heap[0]
+        if lane is None:
+            return range(task_id, task_id + 1)
+        stop_id = min(lane.first_id + _RUN.unpack_from(lane.runs, lane.position)[2], task_id + max_count)
+        return range(task_id, self._states.find_id(range(task_id, stop_id), IS_NOT_PENDING) or stop_id)
 
     def add_block(self, block: Block) -> int:
         """Index the pending tasks of `block`, and return the approximate microseconds that it took."""
@@ -202,6 +227,7 @@ class ReadyIndex:
             group = self.get_group(lane.shape)
             group.waiting_count += task_count
             heapq.heappush(group.heap, (rank, id(lane), lane))
+            self.has_new_tasks = True
 
     def _abandon_lanes(self, lanes: Iterator[tuple[Lane, int]]) -> Job:
         for lane, index in lanes:

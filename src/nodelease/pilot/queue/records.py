@@ -95,6 +95,9 @@ class Accepted(BaseRecord, frozen=True, tag=9):
     blocks: list[tuple[PackedBlock, bytes]]  # With the `KeyBatch.items` of each.
     call_id: str = ""
 
+    def count_bytes(self) -> int:
+        return sum(len(packed.specs) for packed, _ in self.blocks)
+
 
 class Abandoned(BaseRecord, frozen=True, tag=10):
     """Cancels the pending tasks in `id_ranges`, because `after[dependency_index]` will never succeed."""

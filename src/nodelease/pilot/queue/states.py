@@ -28,6 +28,7 @@ def create_mask(codes: Iterable[int]) -> bytes:
 
 
 IS_PENDING = create_mask([PENDING])
+IS_NOT_PENDING = create_mask(range(ACTIVE, MAX_CODE + 1))
 IS_UNFINISHED = create_mask([PENDING, ACTIVE])
 IS_SUCCEEDED = create_mask([SUCCEEDED])
 IS_FAILED = create_mask([FAILED])

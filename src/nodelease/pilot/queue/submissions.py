@@ -1,7 +1,7 @@
 """Acceptance of submissions: idempotency keys, dependencies and the queue's limits."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import accumulate, groupby
 from typing import NamedTuple
 
@@ -35,12 +35,15 @@ ENTRIES_PER_STEP = 20_000  # Of a receipt.
 
 
 class Conditions(NamedTuple):
-    """What decides, apart from the queue, whether a new submission is refused."""
+    """What decides, apart from the queue, whether a new submission is refused, and its audit."""
 
     store_usage_fraction: float = 0.0
     node_sizes: Sequence[NodeSize] = ()
     store_quota_bytes: float = math.inf
     user_pilot_count: int = 1
+    # Returns the fraction once this many further bytes are written. Default: `store_usage_fraction`.
+    predict_store_usage: Callable[[int], float] | None = None
+    record_acceptance: Callable[[StoredReceipt], None] | None = None  # Called as new tasks are appended.
 
 
 async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditions: Conditions) -> Receipt:
@@ -59,7 +62,9 @@ async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditi
         if (stored := await find_receipt(queue, validated.key)) is None:  # A retry may have overtaken it.
             record = plan.create_record()
             _check_share(queue, record, conditions)
-            queue.append(record)
+            queue.append_submission(record)
+            if record.blocks and conditions.record_acceptance is not None:
+                conditions.record_acceptance(record.receipt)
             stored, is_duplicate = record.receipt, not record.blocks
             known_task_count = 0 if is_duplicate else validated.task_count - plan.new_task_count
             if len(record.blocks) > 1:
@@ -214,9 +219,12 @@ def _check_limits(queue: TaskQueue, validated: ValidatedSubmission, conditions: 
 
 def _check_share(queue: TaskQueue, record: Accepted, conditions: Conditions) -> None:
     """`record` counts too. Otherwise each new pilot could add one submission of any size."""
-    if new_byte_count := sum(len(packed.specs) for packed, _ in record.blocks):
+    if new_byte_count := record.count_bytes():
         share = (queue.blocks.resident_byte_count + new_byte_count) / conditions.store_quota_bytes
-        require_pilot_share(conditions.store_usage_fraction, share, conditions.user_pilot_count)
+        usage_fraction, byte_count = conditions.store_usage_fraction, queue.count_uncommitted_bytes()
+        if conditions.predict_store_usage is not None:
+            usage_fraction = conditions.predict_store_usage(byte_count + new_byte_count)
+        require_pilot_share(usage_fraction, share, conditions.user_pilot_count)
 
 
 async def _list_candidates(queue: TaskQueue, index: KeyIndex, key: str) -> list[int]:

@@ -120,12 +120,13 @@ class TaskQueue:
         self.generation_base = self.restored_stop_id = 0  # Of the latest `Restored`, and `next_id` then.
         # From a restore to the next admission: attempts that the log lacks may still be running.
         self.may_have_unlogged_attempts = False
-        self.killed_slot_s = self.worker_slot_s = 0.0
+        self.killed_slot_s = self.preempted_slot_s = self.worker_slot_s = 0.0
         self.killed_worker_count = 0
         self.completed_slot_s = 0.0
         self.position = 0  # The number of records and barriers that this process has appended.
         self.committed_position = 0
         self._record_position = 0
+        self._submission_sizes: deque[tuple[int, int]] = deque()  # (position, byte count), until the commit.
         self._unwritten_records: list[Record] = []
 
     @property
@@ -148,12 +149,36 @@ class TaskQueue:
 
     def append(self, record: Record) -> None:
         """The first `Ended` of a success with a result directory is appended as `Staged`."""
-        if type(record) is Ended and self._needs_publication(record.outcome):
-            record = Staged(record.outcome)
         had_no_jobs = not self.jobs
-        self._append_record(record)
+        if type(record) is Placed:  # Each attempt has this record and the next, so they bypass `_apply`.
+            self._place_task(record)
+        elif type(record) is not Ended:
+            self._apply(record)
+        elif self._needs_publication(record.outcome):
+            self._apply(record := Staged(record.outcome))
+        else:
+            self._end_attempt(record)
+        self._unwritten_records.append(record)
+        self._record_position = self.position = self.position + 1
         if had_no_jobs and self.jobs:
             self.run_jobs()
+
+    def admit_tasks(self, task_ids: range) -> None:
+        """Append an `Admitted` for each."""
+        for task_id in task_ids:
+            self._admit_task(task_id)
+        self._unwritten_records += map(Admitted, task_ids)
+        self._record_position = self.position = self.position + len(task_ids)
+
+    def append_submission(self, record: Accepted) -> None:
+        self._submission_sizes.append((self.position + 1, record.count_bytes()))
+        self.append(record)
+
+    def count_uncommitted_bytes(self) -> int:
+        """Return those of the records of `append_submission`."""
+        while self._submission_sizes and self._submission_sizes[0][0] <= self.committed_position:
+            self._submission_sizes.popleft()
+        return sum(byte_count for _, byte_count in self._submission_sizes)
 
     def append_barrier(self) -> None:
         """Require a commit even without a record. It proves that no later incarnation has the queue yet."""
@@ -223,7 +248,6 @@ class TaskQueue:
         match record:
             case Admitted():
                 self._admit_task(record.task_id)
-                self.may_have_unlogged_attempts = False
             case Placed():
                 self._place_task(record)
             case Ended():
@@ -329,6 +353,13 @@ class TaskQueue:
                 duration_s, is_reliable = KILLED_DURATION_FACTOR * longest_killed_s, False
         return min(duration_s, entry.spec.time_limit_s or duration_s), is_reliable
 
+    def compute_penalty_s(self, task: TaskStatus) -> float:
+        """Lost work is a sunk cost, so it only counts beyond one whole attempt, to prevent starvation."""
+        if not task.history:
+            return 0.0
+        duration_s, is_reliable = self.predict_duration(task.id)
+        return max(sum(task.list_killed_durations()) - (duration_s if is_reliable else 0.0), 0.0)
+
     def get_entry(self, task_id: int) -> Entry:
         task = self.tasks.get(task_id)
         return self.blocks.get_entry(task_id) if task is None else task.entry
@@ -372,16 +403,17 @@ class TaskQueue:
             self.tasks[task_id] = self.unfinished_tasks[task_id] = task
             self.states.set_code(task_id, states.ACTIVE)
         task.attempt += 1
-        task.phase = "admitted"
+        task.phase, self.may_have_unlogged_attempts = "admitted", False
 
     def _place_task(self, record: Placed) -> None:
         task = self.tasks[record.task_id]
         task.phase, task.placement = "running", (record.node, record.epoch)
         task.start_time = record.start_time
-        self.unlocated_task_ids.discard(task.id)
-        group = self.ready.get_group(task.entry.shape)
-        self.counts["queued"] -= 1
-        self.counts["running"] += 1
+        if self.unlocated_task_ids:
+            self.unlocated_task_ids.discard(task.id)
+        group, counts = self.ready.get_group(task.entry.shape), self.counts
+        counts["queued"] -= 1
+        counts["running"] += 1
         group.waiting_count -= 1
         group.running_count += 1
 
@@ -397,7 +429,7 @@ class TaskQueue:
         outcome = record.outcome
         task = self.tasks[outcome.attempt_id.task_id]
         node = task.placement[0] if task.placement else ""
-        if task.is_staged:
+        if not node and task.is_staged:
             node, task.history = task.history[-1].node, task.history[:-1]
         task.history += (AttemptRecord(node, outcome, task.start_time, record.has_outlasted_holder),)
         self._record_duration(task.entry, outcome)
@@ -431,6 +463,7 @@ class TaskQueue:
         elif kind in ("reclaimed", "lost"):
             unsaved_s = get_unsaved_s(outcome)
             self.killed_slot_s += spec.slots * unsaved_s
+            self.preempted_slot_s += spec.slots * unsaved_s if outcome.is_preempted else 0.0
             self.completed_slot_s += spec.slots * (duration_s - unsaved_s)
         is_completion = kind == "exited" and outcome.exit_code == 0
         # A task that has saved a checkpoint does not need a node until its end.
@@ -438,14 +471,12 @@ class TaskQueue:
             is_completion or (kind == "reclaimed" and not outcome.saved_s)
         ):
             return
-        array_model = self.array_durations.get(entry.ids)
-        # A short killed attempt says less about an array than the rest of the queue does.
-        if (
-            array_model is None
-            and len(entry.ids) > 1
-            and (is_completion or duration_s > (self.durations.expected_s or 0.0))
-        ):
-            array_model = self.array_durations[entry.ids] = DurationModel()
+        array_model = None
+        if len(entry.ids) > 1:
+            array_model = self.array_durations.get(entry.ids)
+            # A short killed attempt says less about an array than the rest of the queue does.
+            if array_model is None and (is_completion or duration_s > (self.durations.expected_s or 0.0)):
+                array_model = self.array_durations[entry.ids] = DurationModel()
         record_sample = DurationModel.record_completion if is_completion else DurationModel.record_kill
         record_sample(self.durations, duration_s)
         if array_model is not None:

@@ -23,8 +23,13 @@ def hash_directories(entry: Entry) -> int:
 class UsedDirectories:
     def __init__(self, hashes: Iterable[int] = ()) -> None:
         self.hashes = dict.fromkeys(hashes)  # The least recently used one is first.
+        self._latest: tuple[object, ...] = ()  # What the latest entry's directories follow from.
 
     def add_entry(self, entry: Entry) -> None:
+        source = (entry.submission.working_directory, entry.spec.working_directory, entry.spec.environment)
+        if source == self._latest:
+            return
+        self._latest = source
         key = hash_directories(entry)
         self.hashes[key] = self.hashes.pop(key, None)
         if len(self.hashes) > MAX_DIRECTORY_COUNT:

@@ -8,6 +8,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 from msgspec import Raw
+from msgspec.structs import replace
 
 from nodelease.pilot.queue.blocks import (
     BlockSize,
@@ -25,7 +26,13 @@ from nodelease.pilot.queue.entries import (
     list_index_ranges,
 )
 from nodelease.pilot.queue.pages import PageSource
-from nodelease.protocol.commands import validate_arguments, validate_context, validate_exec_size
+from nodelease.protocol.commands import (
+    MAX_EXEC_BYTES,
+    MAX_STRING_BYTES,
+    validate_arguments,
+    validate_context,
+    validate_exec_size,
+)
 from nodelease.protocol.errors import InvalidInputError, RefusedError
 from nodelease.protocol.inheritance import Inheritance, unpack_variables
 from nodelease.protocol.json_keys import require_unique_keys
@@ -43,6 +50,7 @@ MAX_VARIABLE_COUNT = 10_000
 MAX_KEY_LENGTH = 1024
 
 ValueT = TypeVar("ValueT")
+_ENTRY_DECODER, _JSON_ENCODER = msgspec.json.Decoder(TaskSpec), msgspec.json.Encoder()
 
 
 class EncodedSubmission(Submission, frozen=True, kw_only=True):
@@ -71,6 +79,8 @@ class ValidatedSubmission:
     chunks: list[Chunk] = field(default_factory=list)
     shapes: dict[Shape, int] = field(default_factory=dict)  # With the index of the first entry of each.
     task_count: int = 0
+    first_container: tuple[int, str] | None = None  # The index of an entry, and its image.
+    has_preempt: bool = False
     call_id: str = ""  # Of the client's call, if it has one.
     # Of a resubmission: the items of `after` that name a range, and two fields of its `Receipt`.
     dependency_ranges: dict[str, IdRange] = field(default_factory=dict)
@@ -157,17 +167,26 @@ def _split_entries(
     shared_variables = unpack_variables(submission.inheritance) | submission.environment
     shared_byte_count = 0 if is_stored else validate_exec_size("", (), shared_variables)
     entries: list[NewEntry] = []
-    size = BlockSize()
+    size, model = BlockSize(), None  # `model` is the latest spec that had all checks.
+    # `execve` counts less than 16 bytes for each byte of an encoded spec, so a shorter one fits its limits.
+    max_short_bytes = min(MAX_STRING_BYTES, (MAX_EXEC_BYTES - shared_byte_count) // 16)
     for index, item in enumerate(submission.tasks):
-        spec = item if isinstance(item, TaskSpec) else _decode_value(f"tasks[{index}]", item, TaskSpec)
-        _validate_spec(prefix := f"tasks[{index}].", spec, max_dependency_count)
-        if not is_stored:
-            command = get_submitted_command(spec)  # An error names an index in it.
-            validate_exec_size(prefix, command, spec.environment, shared_byte_count)
-        if (shape := compute_shape(spec)) not in validated.shapes:
-            validated.shapes[shape] = index
-            require_few_shapes(len(validated.shapes))
+        spec = item if isinstance(item, TaskSpec) else _decode_entry(index, item)
+        command = spec.command
+        if model is None or replace(model, command=command) != spec:
+            _validate_spec(f"tasks[{index}].", model := spec, max_dependency_count)
+            validated.has_preempt |= spec.preempt
+            if spec.container is not None and validated.first_container is None:
+                validated.first_container = (index, spec.container)
+            if (shape := compute_shape(spec)) not in validated.shapes:
+                validated.shapes[shape] = index
+                require_few_shapes(len(validated.shapes))
+        elif not (command and command[0]) or "\0" in "".join(command):
+            validate_arguments(f"tasks[{index}].", command)
         encoded_spec = encode_spec(spec)
+        if len(encoded_spec) > max_short_bytes and not is_stored:
+            command = get_submitted_command(spec)  # An error names an index in it.
+            validate_exec_size(f"tasks[{index}].", command, spec.environment, shared_byte_count)
         size.add_entries(1, len(encoded_spec), (spec.priority,))
         if size.is_exceeded and entries:
             yield entries
@@ -182,6 +201,19 @@ def _decode_environment(submission: Submission) -> Submission:
     fields = msgspec.structs.asdict(submission)
     fields["environment"] = _decode_value("environment", submission.environment, dict[str, str])
     return Submission(**fields)
+
+
+def _decode_entry(index: int, item: Raw) -> TaskSpec:
+    """An entry that is the encoding of its own value, as those of the SDK are, has no repeated key."""
+    try:
+        if (
+            len(item) <= MAX_ENTRY_BYTES
+            and Raw(_JSON_ENCODER.encode(spec := _ENTRY_DECODER.decode(item))) == item
+        ):
+            return spec
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        pass
+    return _decode_value(f"tasks[{index}]", item, TaskSpec)
 
 
 def _decode_value(parameter: str, item: Raw, value_type: type[ValueT]) -> ValueT:
@@ -209,6 +241,8 @@ def _validate_spec(prefix: str, spec: TaskSpec, max_dependency_count: int) -> No
     validate_context(prefix, spec.working_directory, spec.environment)
     if (byte_count := len(spec.worker_request or b"")) > MAX_WORKER_REQUEST_BYTES:
         raise RefusedError(f"{prefix}worker_request has {byte_count=}, above {MAX_WORKER_REQUEST_BYTES=}")
+    if spec.container is not None and spec.worker_request is not None:
+        raise InvalidInputError(f"{prefix}container does not apply to a worker_request")
     if spec.key is not None:
         _validate_key(f"{prefix}key", spec.key)
     if (count := len(spec.after)) > max_dependency_count:

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from nodelease.allocation.negotiator import Negotiator
+from nodelease.allocation.workload import Progress
 from nodelease.config import Timeouts
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.dispatch.workload import TaskWorkload
@@ -133,6 +134,8 @@ class AdvisedWorkload(TaskWorkload):
     def get_node_demand(self, max_duration_s: float) -> int:
         node_count, pool = super().get_node_demand(max_duration_s), self.pool
         allocation = self._negotiator.allocation
+        if pool.success_counts:  # No further node gets a worker.
+            return node_count
         if pool.spec is None or allocation is None or max_duration_s <= pool.spec.min_loan_s:
             return node_count
         workers_per_node = self._count_per_node(partial(count_workers, pool.spec))
@@ -150,6 +153,14 @@ class AdvisedWorkload(TaskWorkload):
         ):
             sizes.add((spec.slots or 1, spec.memory_mb, spec.gpus))
         return sizes
+
+    def get_progress(self) -> Progress:
+        progress = super().get_progress()
+        return progress._replace(has_succeeded=True) if self.pool.has_succeeded else progress
+
+    def is_attached(self, node: str) -> bool:
+        session = self._dispatcher.granted_sessions.get(node)
+        return session is not None and session.is_accepting
 
     def get_idle_time_s(self, node: str) -> float | None:
         """A node also counts as empty if it is not reclaimed, and has only idle and surplus workers."""

@@ -6,6 +6,7 @@ is never restarted under its id: its task is cancelled, and another is submitted
 
 import math
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -56,7 +57,11 @@ class WorkerPool:
         negotiator: Negotiator,
         stored_spec: WorkerPoolSpec | None,
         now_s: float,
+        succeeded_nodes: Iterable[str] = (),
     ) -> None:
+        """`succeeded_nodes` has the node of each worker of `stored_spec` that has succeeded."""
+        self.success_counts = Counter(succeeded_nodes)  # By node. Only with `until_success`.
+        self._final_nodes = set(negotiator.grants)  # Those that it had at the first success.
         self.spec = self.stored_spec = stored_spec
         self.tasks: dict[int, _WorkerTask] = {}  # The unfinished ones, by id.
         self.worker_count: int | None = None
@@ -79,10 +84,20 @@ class WorkerPool:
     def is_pilot_active(self) -> bool:
         return self._dispatcher.is_active
 
+    @property
+    def has_succeeded(self) -> bool:
+        """Whether each worker has succeeded, apart from those whose nodes the pilot has lost."""
+        if (spec := self.spec) is None or not self.success_counts or self.tasks:
+            return False
+        sessions = self._dispatcher.granted_sessions.values()
+        has_enough = self.worker_count is not None and self.success_counts.total() >= self.worker_count
+        return has_enough or not any(self._count_due_workers(spec, session) for session in sessions)
+
     def start(self, spec: WorkerPoolSpec) -> None:
         """Start a pool. It replaces one whose program has stopped reporting."""
         # A retry, or a program that has restarted.
-        if self.spec is not None and replace(spec, inheritance=self.spec.inheritance) == self.spec:
+        old = self.spec
+        if old and replace(spec, inheritance=old.inheritance, first_task_id=old.first_task_id) == old:
             self.report_sequence, self.silence_s = 0, 0.0
             return
         if spec.slots is None and (spec.memory_mb or spec.gpus):
@@ -101,7 +116,8 @@ class WorkerPool:
                     "the pilot, or use another pilot"
                 )
             self.end("another program has replaced it")
-        self.spec, self.worker_count, self.silence_s = spec, spec.worker_count, 0.0
+        self.spec = replace(spec, first_task_id=self._dispatcher.queue.next_id if spec.until_success else 0)
+        self.worker_count, self.silence_s = spec.worker_count, 0.0
         self.failure_count, self.last_failed_id, self.report_sequence = 0, None, 0
         self._restarts.clear()
         self._dispatcher.placement.is_allowed = self._may_start
@@ -110,6 +126,7 @@ class WorkerPool:
         """With `keeps_notice`, the running workers are left to the revocation of their nodes."""
         if self.spec is not None:
             self._ended_pool, self.spec = (self.spec.id, reason), None
+            self.success_counts.clear()
             self.version += 1
             is_kept = {id: keeps_notice and task.status.placement for id, task in self.tasks.items()}
             self._cancel_tasks([id for id in self.tasks if not is_kept[id]])
@@ -177,7 +194,11 @@ class WorkerPool:
                 del self.tasks[task_id]
                 if status.phase == "failed":
                     self.failure_count, self.last_failed_id = self.failure_count + 1, task_id
-                if status.phase != "cancelled":
+                if status.phase == "succeeded" and (spec := self.spec) and is_counted(spec, status):
+                    if not self.success_counts:
+                        self._final_nodes = set(self._negotiator.grants)
+                    self.success_counts[status.history[-1].node] += 1
+                elif status.phase != "cancelled":
                     self._delay_restart(status.history[-1].node, status.history[-1].outcome.duration_s)
             elif task.session is None and task.has_ended_attempt:
                 cancelled_ids.append(task_id)
@@ -202,7 +223,7 @@ class WorkerPool:
                 task.session is not None and not self._is_reclaimed(task.session)
                 for task in self.tasks.values()
             )
-            del vacancies[max(0, self.worker_count - kept_count) :]
+            del vacancies[max(0, self.worker_count - kept_count - self.success_counts.total()) :]
         missing_counts, surplus_ids = Counter(vacancies), []
         for task_id, task in self.tasks.items():
             if task.session is None and not task.status.is_cancel_requested:
@@ -227,9 +248,13 @@ class WorkerPool:
             self.tasks[task_id] = _WorkerTask(queue.unfinished_tasks[task_id], compute_shape(task_spec))
 
     def _count_vacancies(self, spec: WorkerPoolSpec, session: Session) -> int:
+        is_delayed = self._now_s < self._restarts.get(session.record.node, (-math.inf,))[0]
+        return 0 if is_delayed else self._count_due_workers(spec, session)
+
+    def _count_due_workers(self, spec: WorkerPoolSpec, session: Session) -> int:
         if (
             self._is_reclaimed(session)
-            or self._now_s < self._restarts.get(session.record.node, (-math.inf,))[0]
+            or (self.success_counts and session.record.node not in self._final_nodes)
             or (
                 session.grant is not None
                 and session.grant.is_loan
@@ -238,7 +263,10 @@ class WorkerPool:
         ):
             return 0
         running_count = sum(task_id in self.tasks for task_id in session.attempts)
-        return max(0, count_workers(spec, session.capacity) - running_count)
+        return max(
+            0,
+            count_workers(spec, session.capacity) - running_count - self.success_counts[session.record.node],
+        )
 
     def _may_start(self, session: Session, task_id: int) -> bool:
         if (task := self.tasks.get(task_id)) is None:
@@ -277,6 +305,14 @@ class WorkerPool:
         if grant.reclaim_time_s is not None:
             end_time_s = min(end_time_s, grant.reclaim_time_s - self._get_notice_s())
         return max(0.0, end_time_s - self._now_s - self._negotiator.clock_offset_s)
+
+
+def is_counted(spec: WorkerPoolSpec, status: TaskStatus) -> bool:
+    """Return whether the success of `status` counts toward the end of the pool of `spec`."""
+    is_member = (
+        status.id >= spec.first_task_id and status.entry.spec.environment.get(POOL_VARIABLE) == spec.id
+    )
+    return spec.until_success and is_member
 
 
 def count_workers(spec: WorkerPoolSpec, capacity: Capacity) -> int:

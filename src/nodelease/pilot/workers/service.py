@@ -6,9 +6,12 @@ An answer needs the pilot's lease or a commit, either of which proves that no su
 import contextlib
 from collections.abc import Awaitable, Callable
 
+from nodelease.pilot import views
 from nodelease.pilot.core import PilotCore
 from nodelease.pilot.log.values import ValueStorage, load_value, store_value
+from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.workers.advice import AdvisedWorkload
+from nodelease.pilot.workers.pool import is_counted
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import ConflictError, UnavailableError
 from nodelease.protocol.workers import (
@@ -27,6 +30,15 @@ RESTART_WAIT_S = 0.5  # For the `Allocation` of a pilot that was just started ag
 
 async def read_pool_spec(storage: ValueStorage) -> WorkerPoolSpec | None:
     return await load_value(storage, SPEC_NAME, WorkerPoolSpec)
+
+
+async def list_succeeded_nodes(queue: TaskQueue, spec: WorkerPoolSpec | None) -> list[str]:
+    """Return the node of each worker whose success `spec` counts. The queue's results are the only record."""
+    if spec is None or not spec.until_success:
+        return []
+    page = await views.list_tasks(queue, spec.first_task_id - 1, queue.next_id, "succeeded")
+    statuses = [await views.find_status(queue, task.id) for task in page.tasks]
+    return [status.history[-1].node for status in statuses if status and is_counted(spec, status)]
 
 
 class WorkerService:
@@ -57,11 +69,14 @@ class WorkerService:
                 await store_value(storage, SPEC_NAME, spec)
                 pool.stored_spec, self._is_storing = spec, False
 
-    async def start_pool(self, spec: WorkerPoolSpec) -> WorkerPoolReceipt:
+    async def start_pool(
+        self, spec: WorkerPoolSpec, record_start: Callable[[], None] = lambda: None
+    ) -> WorkerPoolReceipt:
         pool = self._get_workload().pool
         if spec.lease_s is None and not await self._wait_until(lambda: pool.is_pilot_active, RESTART_WAIT_S):
             raise ConflictError("the pilot is not running, and lease_s=None ends the workers with it")
         pool.start(spec)
+        record_start()  # `store_specs` waits for a commit of the queue first.
         await self._wait_until_stored()
         return self.create_receipt()
 

@@ -4,6 +4,7 @@ Both ends run one release, so the format has no compatibility rule. A `serial_nu
 connection. The replica draws it, so it orders the connections of all its tables.
 """
 
+from operator import attrgetter
 from typing import Generic, TypeVar
 
 from nodelease.protocol.message import Message
@@ -18,6 +19,11 @@ from nodelease.protocol.node import (
 AgentT = TypeVar("AgentT", str, int)  # The state machine has names, and a link has serial numbers.
 AgentMessage = NodeReport | ProgramAnswer | ProbeUnacknowledged
 GrantFields = tuple[str, bytes, int, float]  # `boot_id`, `credential`, `rank` and `valid_until_s`.
+
+# The leader applies these fields of a `NodeReport` to a whole set, and the others to each node.
+get_shared_fields = attrgetter(
+    "term", "nonce", "epoch", "state", "exit_estimate_s", "is_stopping", "health_error", "leave_at_s"
+)
 
 
 class Authority(Message):
@@ -71,6 +77,8 @@ class SetReport(Message):
     message: AgentMessage
     serial_numbers: list[int]
     expired_epoch: int = 0  # The agents will ignore the Grant of this epoch that they were sent.
+    # By serial number, the reports that equal `message` only in `get_shared_fields`.
+    variants: dict[int, NodeReport] = {}
 
 
 class Heartbeats(Message):

@@ -7,7 +7,7 @@ leases. It decides nothing about owners or silence: the leader learns of each re
 import itertools
 import math
 from collections import OrderedDict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
 
 import msgspec
@@ -29,6 +29,7 @@ from nodelease.scheduler.agents.messages import (
     SetReport,
     SetTerms,
     ToTable,
+    get_shared_fields,
 )
 from nodelease.transport.connection import PeerConnection
 
@@ -36,6 +37,7 @@ RENEWAL_FRACTION = 0.75  # A node lease is renewed when less than this fraction 
 # The limits of one call of `send_next_slice`, so that a large launch delays no later message.
 MAX_SLICE_AGENT_COUNT, MAX_SLICE_BYTES = 500, 16 * 2**20
 MAX_REPORT_AGENT_COUNT = 500  # The leader applies one `SetReport` without a pause.
+MAX_VARIANT_AGENT_COUNT = 8  # With more, a set of its own costs the leader less than a variant for each.
 # In this time an agent's estimate of cluster time drifts by at most 0.12 s.
 ANNOUNCEMENT_INTERVAL_S = 600.0
 REPEATED_ANNOUNCEMENT_COUNT = 50  # For each `Authority`.
@@ -124,10 +126,11 @@ class AgentTable:
             if (report := reports.get(key)) is None:
                 report = reports[key] = SetReport(message, [], expired_epoch)
             report.serial_numbers.append(serial_number)
-        for report in reports.values():
+        for report in _merge_reports(reports.values()):
             for index in range(0, len(report.serial_numbers), MAX_REPORT_AGENT_COUNT):
                 part = report.serial_numbers[index : index + MAX_REPORT_AGENT_COUNT]
-                self._send_to_replica(SetReport(report.message, part, report.expired_epoch))
+                variants = {number: report.variants[number] for number in part if number in report.variants}
+                self._send_to_replica(SetReport(report.message, part, report.expired_epoch, variants))
 
     def flush_heartbeats(self) -> None:
         self.flush_reports()  # A heartbeat refers to the report that precedes it.
@@ -215,6 +218,7 @@ class AgentTable:
             connection = agent.connection
             if needs_report:
                 agent.forwarded_report = None  # The leader waits for the answer, even for an unchanged one.
+                self._heartbeats.pop(serial_number, None)
             if isinstance(message, Grant):
                 connection.send(self._build_grant(agent, terms, message, terms.grants[index]))
             elif isinstance(message, Revoke):
@@ -284,3 +288,18 @@ class AgentTable:
         for serial_number, announced_time_s in oldest:
             if now_s >= announced_time_s + ANNOUNCEMENT_INTERVAL_S:
                 self._announce_term(serial_number, now_s)
+
+
+def _merge_reports(reports: Iterable[SetReport]) -> Iterable[SetReport]:
+    """Real commands differ in their usage and the sizes of their logs, so most equal sets have one agent."""
+    merged_reports: dict[Hashable, SetReport] = {}
+    for report in reports:
+        message = report.message
+        if not isinstance(message, NodeReport) or len(report.serial_numbers) > MAX_VARIANT_AGENT_COUNT:
+            merged_reports[id(report)] = report
+            continue
+        first = merged_reports.setdefault((get_shared_fields(message), report.expired_epoch), report)
+        if first is not report:
+            first.serial_numbers += report.serial_numbers
+            first.variants |= dict.fromkeys(report.serial_numbers, message)
+    return merged_reports.values()

@@ -20,7 +20,7 @@ SendCall = Callable[[web.Request, Endpoint, Target, bytes], Awaitable[Answer]]
 
 async def serve_batch(endpoint: Endpoint, send_call: SendCall, request: web.Request) -> web.StreamResponse:
     """`endpoint` is that of one request. All are validated first, so that they reach the planner together."""
-    require_role(get_principal(request), endpoint.role)
+    require_role(get_principal(request), endpoint.role or "urgent")
     target = Target(endpoint.path, {}, endpoint.parse_query(request))
     bodies = await _read_bodies(request)
     errors: dict[int, NodeleaseError] = {}

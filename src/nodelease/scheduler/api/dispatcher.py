@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 import msgspec
 
 from nodelease.api.call_order import CallOrder
+from nodelease.api.endpoints import describe_call
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import InvalidInputError, NotFoundError, RefusedError, UnavailableError
 from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S
@@ -17,6 +18,8 @@ from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.api.health import Health
 from nodelease.scheduler.api.metrics import Metrics
 from nodelease.scheduler.api.urgent_entry import screen_arrival
+from nodelease.scheduler.audit import attribute_changes
+from nodelease.scheduler.service.audit_import import AuditImporter
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.replica import Replica
 from nodelease.scheduler.service.revocations import RevocationWriter
@@ -24,6 +27,8 @@ from nodelease.scheduler.service.urgent_intake import Arrival
 
 TERM_WAIT_S = 0.3  # A call waits this long at a replica that has won the election, for its term to start.
 ENCODED_ROW_COUNT = 1000  # A longer list is encoded in parts of this many rows.
+# No person's change: the bridge's report, and a client's lookup of a pilot's process.
+UNAUDITED_ROUTES = frozenset(("POST /v1/pool/sync", "POST /v1/pilots/{name}/open"))
 
 
 class Dispatcher:
@@ -36,6 +41,7 @@ class Dispatcher:
         self.render_metrics, self.save_revocation = metrics.render_metrics, revocations.save_record
         self._endpoints = {endpoint.name: endpoint for endpoint in routes.list_endpoints()}
         self._admission, self._call_order = AdmissionQueue(), CallOrder()
+        self.audit_importer = AuditImporter(replica)
         self._connected_keys: set[int] = set()  # Of the calls that wait for admission.
 
     async def get_settings(self) -> tuple[bytes, str]:
@@ -69,6 +75,8 @@ class Dispatcher:
         return next((r.http_address for r in self._replica.config.scheduler if r.name == name), None)
 
     async def find_leader(self, other_than: str, wait_s: float) -> str | None:
+        if (name := self._replica.election.leader_name) and other_than == self._get_leader_address():
+            self._replica.leadership.record_waiting_client(name)
         await self._replica.wait_until(lambda: self._get_leader_address() not in (None, other_than), wait_s)
         return self._get_leader_address()
 
@@ -109,6 +117,8 @@ class Dispatcher:
             if call.target.term != str(term := leader.scheduler.ledger.term):
                 return Answer(term=term)
             await leader.call_receipts.load_records(store_client)
+        if call.route == "GET /v1/events" and "wait" not in call.target.arguments:
+            await self.audit_importer.import_entries(leader)
         if function in routes.SUBMISSIONS:
             context.store_usage_fraction = await store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
         try:
@@ -141,7 +151,11 @@ class Dispatcher:
         endpoint, target = self._endpoints[call.route], call.target
         body = {"body": msgspec.json.decode(call.body, type=endpoint.decoded_body_type)} if call.body else {}
         async with self._call_order.admit_copy(call.principal.user, target.call_id, target.copy):
-            value = await endpoint.function(context, **target.arguments, **body)
+            if endpoint.method == "GET" or call.route in UNAUDITED_ROUTES:
+                value = await endpoint.function(context, **target.arguments, **body)
+            else:
+                with attribute_changes(call.principal.actor, describe_call(endpoint.method, target.path)):
+                    value = await endpoint.function(context, **target.arguments, **body)
         if isinstance(value, bytes):
             return Answer(value, is_json=False)
         if not isinstance(value, list) or len(value) <= ENCODED_ROW_COUNT:

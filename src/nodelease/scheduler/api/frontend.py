@@ -3,6 +3,7 @@
 It runs in an API process, or on a small site in the replica. Either way it reaches the replica on a socket.
 """
 
+import asyncio
 import contextlib
 import functools
 import itertools
@@ -37,12 +38,15 @@ from nodelease.scheduler.api.admission import AdmissionQueue, LightCallAdmission
 from nodelease.scheduler.api.backend import Answer, ApiCall, Backend, LeaderStatus, Target
 from nodelease.scheduler.api.batch_route import serve_batch
 from nodelease.scheduler.api.dashboard_routes import DashboardRoutes
+from nodelease.scheduler.api.forwarding import SourceSigner
 from nodelease.scheduler.api.leader_relay import LeaderRelay
+from nodelease.scheduler.api.login_route import LoginRoute
 from nodelease.scheduler.api.overload_screen import OverloadScreen
 from nodelease.scheduler.api.rpc import RpcClient
 from nodelease.scheduler.api.urgent_entry import create_arrival
 from nodelease.scheduler.service.cpu_load import measure_load
 from nodelease.transport.paced_listener import CLIENT_PRIORITY, accept_connections
+from nodelease.transport.reloading import RELOADER
 from nodelease.transport.tls import Identity
 from nodelease.transport.tls_layer import HandshakePool
 
@@ -77,14 +81,26 @@ class Frontend:
         backend = self._backend
         encoded_config, name = await backend.get_settings()
         config = msgspec.json.decode(encoded_config, type=SiteConfig)
-        authenticator = Authenticator(config, token_store, backend.save_revocation)
-        dashboard, relay = DashboardRoutes(config, backend, authenticator), LeaderRelay(config, name, backend)
+        self._has_script_bridge = config.pool is not None and config.pool.urgent_partition is not None
+        authenticator = Authenticator(config, token_store, backend.save_revocation, needs_groups=True)
+        self._signer = signer = SourceSigner(token_store)
+        dashboard, relay = (
+            DashboardRoutes(config, backend, authenticator, signer),
+            LeaderRelay(config, name, backend, signer),
+        )
+        for component in (authenticator, dashboard, relay):
+            RELOADER.subscribe(component.apply_config)
         stack.push_async_callback(dashboard.close)
         stack.push_async_callback(relay.close)
         runner = await create_runner(
-            [*self._list_routes(), *dashboard.list_routes()],
+            [*self._list_routes(), *dashboard.list_routes(), LoginRoute(authenticator).create_endpoint()],
             authenticator,
-            middlewares=[self._close_leftover_connection, LightCallAdmission().admit_call, relay.relay_call],
+            middlewares=[
+                self._close_leftover_connection,
+                signer.restore_source,
+                LightCallAdmission().admit_call,
+                relay.relay_call,
+            ],
         )
         stack.push_async_callback(runner.cleanup)
         self._server = cast(web.Server, runner.server)
@@ -113,7 +129,12 @@ class Frontend:
             self._is_accepting = False
 
     async def report_status(self) -> None:
-        """Raise `UnavailableError` once the link has closed."""
+        """Raise a group with `UnavailableError` once the link has closed."""
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._signer.load_secret())
+            await self._report_periodically()
+
+    async def _report_periodically(self) -> None:
         while True:
             load = await measure_load(self._handshakes)
             keys = [key for key, request in self._open_requests.items() if request.transport is None]
@@ -183,9 +204,12 @@ class Frontend:
 
     async def _read_clock(self, request: web.Request) -> ClockReading:
         if status := self._get_status():  # A step of the leader then does not delay the reading.
-            return ClockReading(read_clock_s() + status.clock_offset_s, status.clock_id)
-        answer = _require_content(await self._backend.read_clock(), request)
-        return msgspec.json.decode(answer.content, type=ClockReading)
+            reading = ClockReading(read_clock_s() + status.clock_offset_s, status.clock_id)
+        else:
+            answer = _require_content(await self._backend.read_clock(), request)
+            reading = msgspec.json.decode(answer.content, type=ClockReading)
+        reading.has_script_bridge = self._has_script_bridge
+        return reading
 
     async def _find_leader(
         self, request: web.Request, other_than: str = "", wait: Wait = 0.0

@@ -21,6 +21,7 @@ NODES_PER_PROCESS = 1000
 CORES_PER_PROCESS = 4
 MAX_PROCESS_COUNT = 4
 CHECK_INTERVAL_S = 0.1
+STOPPED_CHECK_COUNT = 3  # In a row. A process that is only silent may be waiting for a processor.
 COUNT_INTERVAL_S = 1.0
 START_TIMEOUT_S = 60.0
 RESTART_DELAY_S = 1.0
@@ -95,7 +96,9 @@ class FrontendPool:
             with child_socket:
                 settings = ProcessSettings(name, os.getpid(), child_socket.fileno(), self._process_count)
                 module_name = f"{__package__}.process"
-                stack.enter_context(start_child_process(module_name, settings, [child_socket.fileno()]))
+                process = stack.enter_context(
+                    start_child_process(module_name, settings, [child_socket.fileno()])
+                )
             async with asyncio.timeout(START_TIMEOUT_S):
                 await asyncio.get_running_loop().sock_recv(link_socket, 1)
                 socket.send_fds(link_socket, [b"!"], [self._listening_socket.fileno()])
@@ -106,18 +109,29 @@ class FrontendPool:
             if server.connection.closed.is_set():
                 return "has ended during its start"
             await self._add_serving_count(1)
-            failure = await _wait_for_failure(server, self._replica.config.timeouts.authority_timeout_s)
+            timeout_s = self._replica.config.timeouts.authority_timeout_s
+            failure = await _wait_for_failure(server, process.pid, timeout_s)
         await self._add_serving_count(-1)
         return failure
 
 
-async def _wait_for_failure(server: RpcServer, timeout_s: float) -> str:
+async def _wait_for_failure(server: RpcServer, pid: int, timeout_s: float) -> str:
     """Return the cause. Silence is counted in checks, so a pause of the replica counts as one check."""
-    silence_s = 0.0
+    silence_s, stopped_count = 0.0, 0
     while silence_s < timeout_s:
         invocation_count = server.invocation_count
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(server.connection.closed.wait(), CHECK_INTERVAL_S)
             return "has closed its link"
         silence_s = silence_s + CHECK_INTERVAL_S if server.invocation_count == invocation_count else 0.0
+        stopped_count = stopped_count + 1 if silence_s and _is_stopped(pid) else 0
+        if stopped_count == STOPPED_CHECK_COUNT:
+            return "is stopped"
     return f"has been silent for {silence_s:.1f} s"
+
+
+def _is_stopped(pid: int) -> bool:
+    """Return whether the child `pid` is stopped by a signal. The caller has not reaped it."""
+    with contextlib.suppress(ChildProcessError):
+        return os.waitid(os.P_PID, pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT) is not None
+    return False

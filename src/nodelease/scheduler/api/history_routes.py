@@ -10,13 +10,13 @@ from msgspec import UNSET, Meta
 
 from nodelease.api.endpoints import Index, Wait
 from nodelease.protocol.errors import InvalidInputError, NotFoundError, UnavailableError
-from nodelease.protocol.history import NodeHistory, NodeReturn, UsageReport
+from nodelease.protocol.history import ChargedAllocation, NodeHistory, NodeReturn, UsageReport
 from nodelease.protocol.resources import Event
 from nodelease.scheduler.api.call import Call
-from nodelease.scheduler.events.history import GRANT_KINDS
 from nodelease.scheduler.events.log import EventLog
 from nodelease.scheduler.ledger import EVENTS_TOPIC
 from nodelease.scheduler.pacing import iterate_paced
+from nodelease.scheduler.records import GRANT_KINDS
 
 DEFAULT_EVENT_COUNT = 100
 MAX_EVENT_COUNT = 20_000  # A higher `limit` is lowered to it.
@@ -28,6 +28,11 @@ UnixTime = Annotated[float, Meta(ge=0, le=2**37)]
 def _get_newest_sequence(call: Call) -> int:
     events = call.scheduler.ledger.events
     return events[-1].sequence if events else 0
+
+
+def _validate_period(since: float | None, until: float | None) -> None:
+    if since is not None and until is not None and since > until:
+        raise InvalidInputError("$since is after $until", since=since, until=until)
 
 
 class HistoryRoutes:
@@ -57,21 +62,39 @@ class HistoryRoutes:
         node: str | None = None,
         wait: Wait = 0.0,
         with_archive: bool = True,
+        actor: str | None = None,
     ) -> list[Event]:
         """The first events after sequence number `after`, or the newest without it."""
-        limit = min(limit, MAX_EVENT_COUNT)
+        events = await self._find_events(
+            call, after, min(limit, MAX_EVENT_COUNT), node, wait, with_archive, actor
+        )
+        for event in events:
+            if event.actor is not None and not call.is_visible(event.actor):
+                event.token_id = event.source_address = None
+        return events
+
+    async def _find_events(
+        self,
+        call: Call,
+        after: int | None,
+        limit: int,
+        node: str | None,
+        wait: float,
+        with_archive: bool,
+        actor: str | None,
+    ) -> list[Event]:
         # Read first, because further events can follow while the archive is read.
         newest_sequence = checked_sequence = max(after or 0, _get_newest_sequence(call))
         if after is not None and call.replica.event_log.is_sealed(after):
             async with self._lock_event_log(call) as event_log:
-                events = await event_log.list_events(after, limit, node)
+                events = await event_log.list_events(after, limit, node, actor)
         else:
-            events = call.view.list_events(after, limit, node)
+            events = call.view.list_events(after, limit, node, actor)
         is_known = node is None or node in call.scheduler.ledger.nodes
         if after is None and len(events) < limit and with_archive and call.replica.event_log.has_archive:
             async with self._lock_event_log(call) as event_log:
                 if node is None or await event_log.knows_node(node):
-                    events = await event_log.list_newest_events(limit, node)
+                    events = await event_log.list_newest_events(limit, node, actor)
         if events:
             return events
         if not is_known:
@@ -80,13 +103,13 @@ class HistoryRoutes:
         def has_new_event() -> bool:
             """It reads each event once, because every waiter calls it after every event."""
             nonlocal checked_sequence
-            if call.view.list_events(checked_sequence, 1, node):
+            if call.view.list_events(checked_sequence, 1, node, actor):
                 return True
             checked_sequence = max(checked_sequence, _get_newest_sequence(call))
             return False
 
         await call.leader.wait_until(EVENTS_TOPIC, has_new_event, wait)
-        return call.view.list_events(newest_sequence, limit, node)
+        return call.view.list_events(newest_sequence, limit, node, actor)
 
     async def get_node_history(
         self, call: Call, name: str, at: UnixTime | None = None, with_archive: bool = True
@@ -118,12 +141,20 @@ class HistoryRoutes:
                     returns.append(NodeReturn(event.owner or "", names, view.build_event(event).time))
         return returns
 
+    async def list_charged_allocations(
+        self, call: Call, since: UnixTime | None = None, until: UnixTime | None = None, after: Index = 0
+    ) -> list[ChargedAllocation]:
+        """The first 10,000 that have ended in the period and follow sequence number `after`."""
+        _validate_period(since, until)
+        async with self._lock_event_log(call) as event_log:
+            user = None if call.sees_all_users else call.principal.user
+            return await event_log.list_charged_allocations(since, until, after, user)
+
     async def get_usage(
         self, call: Call, since: UnixTime | None = None, until: UnixTime | None = None
     ) -> UsageReport:
         """Node-seconds, completed work and lost work. The roles `user` and `urgent` get only their own."""
-        if since is not None and until is not None and since > until:
-            raise InvalidInputError("$since is after $until", since=since, until=until)
+        _validate_period(since, until)
         async with self._lock_event_log(call) as event_log:
             report = await event_log.get_usage(
                 since, until, None if call.sees_all_users else call.principal.user

@@ -4,8 +4,6 @@ No failover replaces a leader that only some clients cannot reach. The client na
 """
 
 import asyncio
-import ssl
-from pathlib import Path
 
 import aiohttp
 from aiohttp import hdrs, web
@@ -15,15 +13,16 @@ from yarl import URL
 from nodelease.config import SiteConfig
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.api.backend import Backend
+from nodelease.scheduler.api.forwarding import SourceSigner
+from nodelease.transport.tls import create_https_context
 
 RELAY_TIMEOUT_S = 60.0
 MAX_CONNECTION_COUNT = 2000  # Far above the usual long polls, behind which an urgent request would wait.
-_REQUEST_HEADERS = (hdrs.AUTHORIZATION, hdrs.CONTENT_TYPE)
 _RESPONSE_HEADERS = (hdrs.CONTENT_TYPE, hdrs.LOCATION)
 
 
 def create_forwarding_session(config: SiteConfig, timeout_s: float) -> aiohttp.ClientSession:
-    context = ssl.create_default_context(cafile=Path(config.tls_directory, "ca.pem"))
+    context = create_https_context(config.tls_directory)
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=context, limit=MAX_CONNECTION_COUNT),
         timeout=aiohttp.ClientTimeout(timeout_s),
@@ -31,10 +30,13 @@ def create_forwarding_session(config: SiteConfig, timeout_s: float) -> aiohttp.C
 
 
 class LeaderRelay:
-    def __init__(self, config: SiteConfig, name: str, backend: Backend) -> None:
-        self._name, self._backend = name, backend
-        self._other_addresses = {other.http_address for other in config.scheduler if other.name != name}
+    def __init__(self, config: SiteConfig, name: str, backend: Backend, signer: SourceSigner) -> None:
+        self._name, self._backend, self._signer = name, backend, signer
         self._session = create_forwarding_session(config, RELAY_TIMEOUT_S)
+        self.apply_config(config)
+
+    def apply_config(self, config: SiteConfig) -> None:
+        self._other_addresses = {other.http_address for other in config.scheduler if other.name != self._name}
 
     async def close(self) -> None:
         await self._session.close()
@@ -61,7 +63,7 @@ class LeaderRelay:
 
     async def _forward_request(self, request: web.Request, address: str, body: bytes) -> web.Response | None:
         url = URL(f"https://{address}{request.raw_path}", encoded=True).without_query_params("relay_to")
-        headers = {name: request.headers[name] for name in _REQUEST_HEADERS if name in request.headers}
+        headers = self._signer.create_headers(request)
         try:
             async with self._session.request(
                 request.method, url, data=body or None, headers=headers, allow_redirects=False

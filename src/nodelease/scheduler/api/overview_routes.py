@@ -9,7 +9,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.resources import NodeState, Overview, Principal, Status
+from nodelease.protocol.resources import Event, NodeState, Overview, Principal, Status
 from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.pacing import iterate_paced
@@ -70,7 +70,11 @@ async def _build_overview(call: Call) -> Overview:
     view, ledger = call.view, call.scheduler.ledger
 
     async def build_runs(runs: list[Run]) -> list[Any]:
-        return [replace(view.build_run(run, with_ranks=False), nodes=[]) async for run in iterate_paced(runs)]
+        rows = []
+        async for run in iterate_paced(runs):
+            rows.append(row := view.build_run(run, with_ranks=False))
+            row.nodes = []  # `replace` would run `Run.__post_init__`, which is for the client's decoder.
+        return rows
 
     status = _build_status(call)
     pilots = _select_pilots(pilot for pilot in ledger.pilots.values() if call.is_visible(pilot.record.user))
@@ -93,7 +97,14 @@ async def _build_overview(call: Call) -> Overview:
         view.count_owned_nodes(),
         [f"https://{replica.http_address}" for replica in replicas],
         leaving_node_counts=view.count_leaving_nodes(),
+        rejections=_list_rejections(call),
     )
+
+
+def _list_rejections(call: Call) -> list[Event]:
+    records = [record for record in call.scheduler.ledger.events if record.kind == "rejected"]
+    visible_records = [record for record in records if call.is_visible(record.user or "")]
+    return [call.view.build_event(record) for record in reversed(visible_records[-ENDED_COUNT:])]
 
 
 def _select_pilots(pilots: Iterable[Pilot]) -> list[Pilot]:

@@ -15,6 +15,7 @@ from nodelease.linux import bind_to_parent
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.api.frontend import Frontend
 from nodelease.scheduler.service.garbage_collection import run_collections
+from nodelease.transport.reloading import RELOADER
 from nodelease.transport.tls_layer import HandshakePool
 
 
@@ -28,6 +29,7 @@ class ProcessSettings(msgspec.Struct):
 async def _serve_clients(
     link_socket: socket.socket, listening_socket: socket.socket, process_count: int
 ) -> None:
+    RELOADER.follow_parent()
     try:
         async with (
             Frontend.open(link_socket, HandshakePool(process_count)) as frontend,

@@ -28,25 +28,33 @@ from nodelease.protocol.resources import (
     PilotResize,
     PilotSpec,
     Role,
+    UrgentRelease,
     UrgentSpec,
 )
-from nodelease.scheduler.api import reservation_routes
+from nodelease.scheduler.accounting import budgets
+from nodelease.scheduler.api import account_routes, certificate_routes, maintenance_routes, reservation_routes
 from nodelease.scheduler.api.call import Call
-from nodelease.scheduler.api.history_routes import HistoryRoutes
+from nodelease.scheduler.api.history_routes import HistoryRoutes, UnixTime
 from nodelease.scheduler.api.overview_routes import OverviewRoutes
+from nodelease.scheduler.api.run_filters import States, iterate_runs
 from nodelease.scheduler.api.run_logs import read_run_log, read_run_logs
+from nodelease.scheduler.api.script_bodies import JobScript, UrgentScript, get_min_slot_count, translate_body
 from nodelease.scheduler.api.step_routes import get_run_access
-from nodelease.scheduler.api.urgent_answer import require_program, wait_for_answer
+from nodelease.scheduler.api.upgrade_checks import require_feature, require_spec_features
+from nodelease.scheduler.api.urgent_answer import record_call, require_program, wait_for_answer
 from nodelease.scheduler.api.urgent_entry import find_overload_refusal, wait_for_entry
+from nodelease.scheduler.api.urgent_pilot_routes import resize_urgent_pilot, start_urgent_pilot
 from nodelease.scheduler.batch_pool.pool import build_pool_state
 from nodelease.scheduler.drains import find_nodes
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import POOL_TOPIC
+from nodelease.scheduler.owners.dependencies import count_blocked_jobs, parse_array
 from nodelease.scheduler.owners.incarnations import list_live_hosts
 from nodelease.scheduler.owners.limits import check_urgent_limits
 from nodelease.scheduler.owners.pilot_deletion import require_finished_tasks
 from nodelease.scheduler.owners.run_history import find_user_run
 from nodelease.scheduler.owners.runs import validate_extension
+from nodelease.scheduler.owners.urgent_pilots import require_latest_request
 from nodelease.scheduler.service.command_quota import require_launch_size
 
 OPEN_WAIT_S = 1.0
@@ -72,14 +80,21 @@ def list_endpoints(
         ("GET", "overview", "viewer", overview.get_overview),
         ("GET", "nodes", "viewer", _list_nodes),
         ("GET", "nodes/{name}", "viewer", _get_node),
+        ("GET", "min-slot-count", "viewer", get_min_slot_count),
         ("POST", "nodes/drain", "admin", _drain_nodes),
         ("POST", "nodes/resume", "admin", _resume_nodes),
         ("POST", "nodes/remove", "admin", _remove_nodes),
+        ("POST", "certificates/revoke", "admin", certificate_routes.revoke_certificates),
+        ("GET", "certificates/revocations", "admin", certificate_routes.list_revocations),
         ("POST", "pool/sync", "admin", _sync_pool),
         ("GET", "loans", "viewer", _list_loans),
         ("GET", "events", "viewer", history.list_events),
         ("GET", "nodes/{name}/history", "viewer", history.get_node_history),
         ("GET", "usage", "viewer", history.get_usage),
+        ("GET", "usage/allocations", "viewer", history.list_charged_allocations),
+        ("POST", "accounts", "admin", account_routes.set_account),
+        ("GET", "accounts", "viewer", account_routes.list_accounts),
+        ("POST", "accounts/{name}/delete", "admin", account_routes.delete_account),
         ("GET", "pilots", "viewer", _list_pilots),
         ("POST", "pilots", "user", _submit_pilot),
         ("GET", "pilots/{name}", "viewer", _get_pilot),
@@ -88,6 +103,9 @@ def list_endpoints(
         ("POST", "pilots/{name}/delete", "user", _delete_pilot),
         ("POST", "pilots/{name}/open", "viewer", _open_pilot),
         ("POST", "urgent", "urgent", _request_urgent),
+        ("POST", "urgent/pilot-start", "urgent", start_urgent_pilot),
+        ("POST", "urgent/pilot-resize", "urgent", resize_urgent_pilot),
+        ("POST", "urgent/script", "urgent", _request_urgent_script),
         ("POST", "urgent/estimate", "urgent", _estimate_urgent),
         ("POST", "urgent/{id}/release", "user", _release_urgent),
         ("POST", "urgent/{id}/extend", "urgent", _extend_urgent),
@@ -98,6 +116,7 @@ def list_endpoints(
         ("GET", "urgent/{id}/logs", "user", read_run_log),
         ("POST", "urgent/{id}/logs", "user", read_run_logs),
         ("POST", "jobs", "user", _submit_job),
+        ("POST", "jobs/script", "user", _submit_job_script),
         ("POST", "jobs/{id}/cancel", "user", _cancel_job),
         ("GET", "jobs", "viewer", _list_jobs),
         ("GET", "jobs/{id}", "viewer", _get_job),
@@ -107,6 +126,9 @@ def list_endpoints(
         ("POST", "reservations", "admin", reservation_routes.create_reservation),
         ("GET", "reservations", "viewer", reservation_routes.list_reservations),
         ("POST", "reservations/{name}/delete", "admin", reservation_routes.delete_reservation),
+        ("POST", "maintenance", "admin", maintenance_routes.create_maintenance),
+        ("GET", "maintenance", "viewer", maintenance_routes.list_maintenance),
+        ("POST", "maintenance/{name}/delete", "admin", maintenance_routes.delete_maintenance),
     ]
     return [
         Endpoint(method, f"/v1/{path}", role, operation, serve) for method, path, role, operation in table
@@ -115,7 +137,13 @@ def list_endpoints(
 
 def is_unqueued(operation: Operation, body_bytes: int) -> bool:
     """Return whether a call bypasses `AdmissionQueue`. Urgent requests have `UrgentIntake` instead."""
-    return operation is _request_urgent and body_bytes <= MAX_UNQUEUED_BODY_BYTES
+    is_urgent = operation in (
+        _request_urgent,
+        _request_urgent_script,
+        start_urgent_pilot,
+        resize_urgent_pilot,
+    )
+    return is_urgent and body_bytes <= MAX_UNQUEUED_BODY_BYTES
 
 
 async def _get_node(call: Call, name: str) -> resources.Node:
@@ -192,20 +220,21 @@ async def _list_pilots(call: Call) -> list[resources.Pilot]:
     )
 
 
-def _require_queue_space(call: Call) -> None:
+def _require_queue_space(call: Call, other_job_count: int = 0) -> None:
     require_store_space(call.store_usage_fraction)
-    if len(call.scheduler.ledger.waiting) >= MAX_WAITING_COUNT:
+    if len(call.scheduler.ledger.waiting) + other_job_count >= MAX_WAITING_COUNT:
         raise RefusedError(f"the queue of jobs and pilots is full ({MAX_WAITING_COUNT=}); submit again later")
 
 
 def _admit_run(call: Call, spec: UrgentSpec | JobSpec) -> None:
-    """Apply the limits of size, unless `spec` is a retry."""
+    """Apply the limits of size and of a rolling upgrade, unless `spec` is a retry."""
     ledger, owner = call.scheduler.ledger, format_owner(call.kind, spec.id)
     if find_user_run(ledger, call.kind, spec.id, call.principal.user):
         return
     if owner in ledger.runs:  # Another user's.
         owner = f"{owner}@{call.principal.user}"
     validate_labels(spec.labels)
+    require_spec_features(call, spec)
     require_launch_size(spec.command, min(spec.nodes, len(ledger.nodes)))
     call.leader.get_command_quota(call.kind).charge_command(owner, call.principal.user, spec.command)
 
@@ -217,6 +246,7 @@ async def _submit_pilot(call: Call, body: PilotSpec) -> resources.Pilot:
             return msgspec.json.decode(receipt.result, type=resources.Pilot)
         return call.view.build_pilot(known)
     validate_labels(body.labels)
+    require_spec_features(call, body)
     if body.name not in call.scheduler.ledger.pilots:
         _require_queue_space(call)
     pilot = call.scheduler.submit_pilot(
@@ -226,6 +256,7 @@ async def _submit_pilot(call: Call, body: PilotSpec) -> resources.Pilot:
         call.now_s,
         is_admin=call.principal.role == "admin",
         call_id=call.target.call_id or "",
+        groups=call.principal.groups,
     )
     call.save_receipt(result := call.view.build_pilot(pilot), pilot.record.queue_id)
     return result
@@ -307,15 +338,31 @@ async def _request_urgent(
     run = call.scheduler.request_urgent(
         body, call.principal, call.now_s, clock_id, secrets.token_bytes(32), check_program=check_program
     )
-    is_replay = _record_call(run, repr(body.sent_cluster_time_s))  # It is the same in each copy of a call.
-    return replace(await wait_for_answer(call, run, wait), is_replay=is_replay)
+    is_replay = record_call(run, repr(body.sent_cluster_time_s))  # It is the same in each copy of a call.
+    answer = await wait_for_answer(call, run, wait)
+    answer.is_replay = is_replay
+    return answer
+
+
+async def _request_urgent_script(
+    call: Call,
+    body: UrgentScript,
+    wait: Wait = MAX_WAIT_S,
+    clock_id: Index | None = None,
+    check_program: bool = True,
+) -> resources.UrgentRequest:
+    return await _request_urgent(call, translate_body(call, body, UrgentSpec), wait, clock_id, check_program)
 
 
 async def _estimate_urgent(
     call: Call, body: UrgentSpec, check_program: bool = True
 ) -> resources.UrgentEstimate:
     validate_labels(body.labels)
+    require_spec_features(call, body)
     check_urgent_limits(call.scheduler.ledger, body, call.principal)
+    account = budgets.select_account(call.scheduler.ledger, body.account, call.principal)
+    if reason := budgets.explain_exhaustion(call.scheduler.ledger, account):
+        return resources.UrgentEstimate(False, 0, 0.0, 0.0, {}, reason)
     if check_program:
         await require_program(call, call.scheduler.check_program(body, call.principal.user, call.now_s))
     ledger = call.scheduler.ledger
@@ -326,7 +373,10 @@ async def _estimate_urgent(
 
 async def _submit_job(call: Call, body: JobSpec) -> resources.Job:
     if find_user_run(call.scheduler.ledger, "job", body.id, call.principal.user) is None:
-        _require_queue_space(call)
+        other_job_count = 0 if body.array is None else len(parse_array(body.array)[0])
+        if body.after or other_job_count:
+            other_job_count += count_blocked_jobs(call.scheduler.ledger)
+        _require_queue_space(call, other_job_count)
         call.leader.get_command_quota("job").require_store_share(
             call.principal.user, call.store_usage_fraction, call.replica.config.store_quota_mb << 20
         )
@@ -337,36 +387,41 @@ async def _submit_job(call: Call, body: JobSpec) -> resources.Job:
         call.now_s,
         is_admin=call.principal.role == "admin",
         secret=secrets.token_bytes(32),
+        groups=call.principal.groups,
     )
-    is_replay = _record_call(run, call.target.call_id or secrets.token_hex(8))
-    return replace(_build_run(call, run, resources.Job), is_replay=is_replay)
+    job = _build_run(call, run, resources.Job)
+    job.is_replay = record_call(run, call.target.call_id or secrets.token_hex(8))
+    return job
 
 
-def _record_call(run: Run, call_id: str) -> bool:
-    """Return whether another call has submitted `run`. The first call's id is committed with the run."""
-    run.record.call_id = run.record.call_id or call_id
-    return run.record.call_id != call_id
+async def _submit_job_script(call: Call, body: JobScript) -> resources.Job:
+    return await _submit_job(call, translate_body(call, body, JobSpec))
 
 
-def _build_run(call: Call, run: Run, _: type[RunT], *, with_ranks: bool = True) -> RunT:
-    return cast(RunT, call.view.build_run(run, with_ranks=with_ranks))
+def _build_run(call: Call, run: Run, _: type[RunT]) -> RunT:
+    return cast(RunT, call.view.build_run(run))
 
 
-async def _list_runs(call: Call, run_type: type[RunT]) -> list[RunT]:
-    is_urgent = call.kind == "urgent"
-    return await call.collect_paced(
-        _build_run(call, run, run_type, with_ranks=False)
-        for run in list(call.scheduler.ledger.runs.values())
-        if bool(run.record.urgent) == is_urgent and call.is_visible(run.record.user)
-    )
+async def _list_urgent(
+    call: Call,
+    state: States | None = None,
+    user: str | None = None,
+    since: UnixTime | None = None,
+    until: UnixTime | None = None,
+) -> list[resources.UrgentRequest]:
+    rows = await call.collect_paced(iterate_runs(call, state, user, since, until))
+    return [row for row in rows if isinstance(row, resources.UrgentRequest)]
 
 
-async def _list_urgent(call: Call) -> list[resources.UrgentRequest]:
-    return await _list_runs(call, resources.UrgentRequest)
-
-
-async def _list_jobs(call: Call) -> list[resources.Job]:
-    return await _list_runs(call, resources.Job)
+async def _list_jobs(
+    call: Call,
+    state: States | None = None,
+    user: str | None = None,
+    since: UnixTime | None = None,
+    until: UnixTime | None = None,
+) -> list[resources.Job]:
+    rows = await call.collect_paced(iterate_runs(call, state, user, since, until))
+    return [row for row in rows if isinstance(row, resources.Job)]
 
 
 async def _wait_for_run_end(call: Call, timeout_s: float) -> Run:
@@ -389,10 +444,17 @@ async def _get_job(call: Call, wait: Wait = 0.0) -> resources.Job:
     return _build_run(call, await _wait_for_run_end(call, wait), resources.Job)
 
 
-async def _release_urgent(call: Call) -> resources.UrgentRequest:
+async def _release_urgent(call: Call, body: UrgentRelease, wait: Wait = 0.0) -> resources.UrgentRequest:
     if refusal := await find_overload_refusal(call):
         return refusal
-    call.scheduler.cancel_run(run := call.get_run(), call.now_s)
+    require_latest_request(call.scheduler.ledger, run := call.get_run())
+    if body.nodes is None:
+        call.scheduler.cancel_run(run, call.now_s)
+    elif not call.find_receipt():  # After a restart, the same names can have other ranks.
+        require_feature(call, "the release of single nodes")
+        call.scheduler.release_nodes(run, body.nodes, call.now_s)
+        call.save_receipt()
+    await call.leader.wait_until(run.owner, lambda: not (run.stopping_ranks or run.unconfirmed_names), wait)
     return _build_run(call, run, resources.UrgentRequest)
 
 
@@ -418,5 +480,5 @@ async def _extend_urgent(
     return _build_run(call, run, resources.UrgentRequest)
 
 
-SUBMISSIONS = (_submit_job, _submit_pilot)  # They read `Call.store_usage_fraction`.
+SUBMISSIONS = (_submit_job, _submit_job_script, _submit_pilot)  # They read `Call.store_usage_fraction`.
 LONG_LISTS = (_list_nodes, _list_pilots, _list_urgent, _list_jobs)  # They use `Call.collect_paced`.

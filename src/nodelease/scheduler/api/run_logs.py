@@ -66,10 +66,14 @@ class _LogFile(NamedTuple):
 
 def _locate_log(call: Call, run: Run, rank: int, restart: int | None) -> _LogFile:
     record = run.record
+    if record.spec.array is not None:
+        raise NotFoundError(
+            f"{run.owner} is an array; each of its jobs {record.spec.id}_INDEX has its own logs"
+        )
     if restart is None:
         restart = get_latest_started_restart(record.restart_count, has_ranks=bool(record.rank_states))
     is_former = restart != record.restart_count  # It may have had more nodes.
-    if rank >= (record.spec.nodes if is_former else len(record.nodes)):
+    if rank >= ((record.urgent or record).spec.nodes if is_former else len(record.nodes)):
         raise NotFoundError(f"$rank does not exist: {run.owner} has {len(record.nodes)} ranks", rank=rank)
     if restart > record.restart_count:
         raise NotFoundError(

@@ -12,9 +12,13 @@ async def get_run_access(call: Call) -> RunAccess:
     record = run.record
     if call.principal.user != record.user:  # Also an administrator: the step would run as that user.
         raise ForbiddenError(f"only user={record.user!r} can start a step in {run.owner}")
+    if run.pilot:
+        raise ConflictError(f"{run.owner} has no command; submit a task to {run.pilot.owner} instead")
     if record.state != "running" or not run.ranks:
         state = "ending, or a job of the batch system" if record.state == "running" else record.state
         raise ConflictError(f"{run.owner} is {state}; a step needs a running command")
     nodes = call.scheduler.ledger.nodes
     addresses = [format_launch_address(nodes[name]) if name in run.ranks else "" for name in record.nodes]
-    return RunAccess(derive_run_secret(run), record.nodes, addresses, record.spec.ranks_per_node)
+    return RunAccess(
+        derive_run_secret(run), record.nodes, addresses, record.spec.ranks_per_node, record.spec.is_once
+    )

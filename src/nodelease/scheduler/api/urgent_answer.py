@@ -1,7 +1,5 @@
 """When an urgent request is answered. The commit alone is no `granted`: a Grant may never reach its node."""
 
-from msgspec.structs import replace
-
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.resources import UrgentRequest
 from nodelease.scheduler.api.call import Call
@@ -10,6 +8,12 @@ from nodelease.scheduler.views import get_urgent_status
 
 MAX_CHECK_WAIT_S = 60.0
 ANSWER_MARGIN_S = 0.05  # Before the deadline.
+
+
+def record_call(run: Run, call_id: str) -> bool:
+    """Return whether another call has submitted `run`. The first call's id is committed with the run."""
+    run.record.call_id = run.record.call_id or call_id
+    return run.record.call_id != call_id
 
 
 async def wait_for_answer(call: Call, run: Run, wait_s: float) -> UrgentRequest:
@@ -24,8 +28,9 @@ async def wait_for_answer(call: Call, run: Run, wait_s: float) -> UrgentRequest:
     await wait_until(run.owner, lambda: not _is_start_unconfirmed(run), timeout_s)
     answer = call.view.build_run(run)
     assert isinstance(answer, UrgentRequest)
-    status, reason = get_urgent_status(run, is_due=end_time_s >= answer_time_s)
-    return replace(answer, status=status, reason=reason or answer.reason)
+    answer.status, reason = get_urgent_status(run, is_due=end_time_s >= answer_time_s)
+    answer.reason = reason or answer.reason
+    return answer
 
 
 async def require_program(call: Call, check: ProgramCheck | None) -> None:

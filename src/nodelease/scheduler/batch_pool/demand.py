@@ -5,6 +5,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from nodelease.protocol.node import NodeDescription
 from nodelease.protocol.pool import NodeGroup, NodeShortage, NodeType
 from nodelease.protocol.resources import JobSpec
@@ -160,7 +162,7 @@ def _list_matching_groups(ledger: Ledger, constraints: Constraints) -> list[Node
 def get_node_kind(node: Node) -> NodeKind:
     kind = _create_kind(node.description, has_holder=node.description.holder is not None)
     return (
-        kind._replace(holder_node_name=node.name, is_firm=node.description.is_firm)
+        replace(kind, holder_node_name=node.name, is_firm=node.description.is_firm)
         if kind.has_holder
         else kind
     )
@@ -181,7 +183,7 @@ def _count_missing_nodes(pilot: Pilot) -> int:
 
 
 def _is_idle(node: Node) -> bool:
-    is_regular = isinstance(node.state, Owned) and node.loan is None
+    is_regular = isinstance(node.state, Owned) and node.loan is None and node.state.request is None
     return (
         is_regular
         and node.description.holder is not None

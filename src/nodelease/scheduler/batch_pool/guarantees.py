@@ -234,7 +234,7 @@ def list_protected_nodes(ledger: Ledger) -> set[Node]:
     nodes = {node for run in ledger.open_runs.values() for node in run.nodes.values()}
     for pilot in ledger.running_pilots.values():
         nodes.update(pilot.loaned_nodes.values())
-        if min_count := pilot.record.spec.min_nodes:
+        if min_count := pilot.min_reclaimable_count:
             candidates = [
                 node
                 for node in pilot.nodes.values()

@@ -125,6 +125,7 @@ def _apply_job_state(ledger: Ledger, run: Run, transfer: TransferRecord, report:
         record.state, record.nodes, record.start_time_s = "running", transfer.nodes, ledger.now_s
         record.end_time_s = ledger.now_s + record.spec.walltime_s
         record_step(ledger, run, "started")
+        ledger.accounting.changed_owners[run.owner] = None
         ledger.mark_run(run)
     decommission_transferred_nodes(ledger, run)
     if report.state == "running":

@@ -11,20 +11,19 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import asdict, astuple, replace
 
-from nodelease.protocol.history import Ownership, Usage, UsageReport
+from nodelease.protocol.history import AccountUsage, Ownership, Usage, UsageReport
 from nodelease.protocol.identifiers import OwnerKind
-from nodelease.protocol.resources import Event, Work
+from nodelease.protocol.resources import Charge, Event, Work
+from nodelease.scheduler.event_time import MIN_WALL_STEP_S
 from nodelease.scheduler.pacing import iterate_paced
-from nodelease.scheduler.records import OWNERSHIP_END_KINDS
+from nodelease.scheduler.records import GRANT_KINDS, OWNERSHIP_END_KINDS
 
 UsageKey = tuple[str, OwnerKind, str]  # User, kind, and the name of a pilot or "".
 UNKNOWN_USER = "unknown"  # Of an event that release 0.1.0 recorded.
-GRANT_KINDS = ("granted", "regrow_confirmed", "grow_confirmed", "loan_confirmed")
 RUNNING_NOTICE_KIND = "notice_running"  # Never recorded: a query appends it to the events that it replays.
 NOTICE_KINDS = ("emptied", RUNNING_NOTICE_KIND)
 _AMOUNT_FIELDS = ("node_s", *Work.__struct_fields__)
 _SLICE_NODE_COUNT = 1000
-_MIN_WALL_STEP_S = 1.0  # A smaller change of the offset may be the time that a failover has lost.
 _MIN_CLOCK_STEP_S = 0.1  # A smaller change of the offset is jitter between the readings of two clocks.
 
 
@@ -54,13 +53,14 @@ class _Checkpoint(Struct):
     clock_id: int = 0
     wall_steps: list[tuple[int, float]] = []
     remaining_notice_s: float = 0.0
+    charges: dict[str, list[AccountUsage]] = {}  # By user.
 
 
 class History:
     def __init__(self, start_sequence: int, start_time: float, unix_offset_s: float | None) -> None:
         """The events up to `start_sequence` are older than this history, and change nothing."""
         self.start_sequence, self.start_time = start_sequence, start_time
-        self._unix_offset_s = unix_offset_s  # Each time of this history, minus the same in cluster time.
+        self._unix_offset_s = unix_offset_s  # Each time of this history, minus the same in event time.
         self.sequence, self.time = 0, start_time  # Of the latest applied event.
         self.ownerships: dict[str, Ownership] = {}  # An open one has an `end_reason` once it is reclaimed.
         self.work: dict[str, Work] = {}  # The latest totals, by owner.
@@ -68,6 +68,7 @@ class History:
         self._wall_steps: list[tuple[int, float]] = []  # Of the wall clock, each after a sequence number.
         self.notice_end_time = start_time  # The latest end of any notice period that has begun.
         self._usage: dict[UsageKey, UsageTotals] = {}  # Without open ownerships.
+        self._charges: dict[str, dict[str | None, AccountUsage]] = {}  # By user and account.
 
     def encode(self) -> bytes:
         names_by_ownership: dict[Ownership, list[str]] = {}
@@ -100,6 +101,7 @@ class History:
             self.clock_id,
             self._wall_steps,
             self.notice_end_time - self.time,
+            {user: list(totals.values()) for user, totals in self._charges.items()},
         )
 
     @classmethod
@@ -110,8 +112,7 @@ class History:
             step_s = 0.0 if checkpoint.unix_offset_s is None else unix_offset_s - checkpoint.unix_offset_s
             _shift_times(checkpoint, step_s)
             checkpoint.unix_offset_s = unix_offset_s
-            # With another `clock_id` it is cluster time that has lost an outage.
-            if abs(step_s) >= _MIN_WALL_STEP_S and checkpoint.clock_id == clock_id:
+            if abs(step_s) >= MIN_WALL_STEP_S or checkpoint.clock_id != clock_id:
                 checkpoint.wall_steps.append((checkpoint.sequence, step_s))
         checkpoint.clock_id = clock_id
         return cls._load_checkpoint(checkpoint)
@@ -135,6 +136,9 @@ class History:
         history.notice_end_time = checkpoint.time + checkpoint.remaining_notice_s
         history.ownerships = {name: ownership for ownership, names in checkpoint.ownerships for name in names}
         history._usage = {(u.user, cast(OwnerKind, u.kind), u.pilot or ""): u for u in checkpoint.usage}
+        history._charges = {
+            user: {t.account: t for t in totals} for user, totals in checkpoint.charges.items()
+        }
         return history
 
     def apply_event(self, event: Event) -> None:
@@ -143,11 +147,16 @@ class History:
             return
         owner, user = event.owner or "", event.user or UNKNOWN_USER
         reason = f"{event.kind}: {event.detail}" if event.detail else event.kind
+        if event.charge is not None:
+            self.add_charge(user, event.charge)
         if event.kind in GRANT_KINDS:
+            # Without an epoch, a pilot keeps the nodes, which become urgent or cease to be.
+            kept_groups = self._group_open_nodes(event.nodes) if event.epoch is None else {}
             self._end_ownerships(event.nodes, None)  # Release 0.1.0 did not record every end.
-            self.ownerships |= dict.fromkeys(
-                event.nodes, Ownership(owner, user, event.epoch, self.time, reason)
-            )
+            ownership = Ownership(owner, user, event.epoch, self.time, reason)
+            self.ownerships |= dict.fromkeys(event.nodes, ownership)
+            for former, names in kept_groups.items():
+                self.ownerships |= dict.fromkeys(names, replace(ownership, epoch=former.epoch))
         elif event.kind in OWNERSHIP_END_KINDS:
             self.apply_expiries(event, self.time)
             self.notice_end_time = max(self.notice_end_time, self.time + event.notice_s)
@@ -165,6 +174,18 @@ class History:
             self.apply_work(owner, user, event.work)
             if event.kind == "deleted":  # The totals of the next pilot of this name start at 0.
                 self.work.pop(owner, None)
+
+    def add_charge(self, user: str, charge: Charge) -> None:
+        _add_charge(self._charges.setdefault(user, {}), charge, 1)
+
+    def sum_charges(self, user: str | None, earlier: "History | None") -> list[AccountUsage]:
+        """Return those of `user`, or of all users, since the history `earlier`."""
+        totals: dict[str | None, AccountUsage] = {}
+        for sign, charges in ((1, self._charges), (-1, earlier._charges if earlier else {})):
+            for name in charges if user is None else charges.keys() & {user}:
+                for usage in charges[name].values():
+                    _add_charge(totals, usage, sign)
+        return sorted((usage for usage in totals.values() if usage.node_s), key=lambda u: u.account or "")
 
     def apply_expiries(self, event: Event, time: float) -> None:
         """End the ownerships of `event` that had expired by `time`, during an outage of the scheduler."""
@@ -224,6 +245,12 @@ class History:
             )
             usage = _get_usage(self._usage, ownership.owner, ownership.user)
             usage.node_s += len(group) * (end_time - ownership.start_time)
+
+
+def _add_charge(totals: dict[str | None, AccountUsage], charge: Charge | AccountUsage, sign: int) -> None:
+    total = totals.setdefault(charge.account, AccountUsage(charge.account))
+    for field in ("node_s", "charged_node_s", "credited_node_s"):
+        setattr(total, field, round(getattr(total, field) + sign * getattr(charge, field), 3))
 
 
 def _group_names(groups: dict[Ownership, list[str]], ownerships: Iterable[tuple[str, Ownership]]) -> None:

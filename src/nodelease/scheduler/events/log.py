@@ -1,4 +1,7 @@
-"""The event log of one term: the ledger's recent events, a checkpoint before them, and the archive."""
+"""The event log of one term: the ledger's recent events, a checkpoint before them, and the archive.
+
+Its queries take and return Unix time. All else is in the replay time of event_time.py.
+"""
 
 import asyncio
 import bisect
@@ -13,23 +16,28 @@ from typing import cast
 
 from msgspec.structs import replace
 
+from nodelease.protocol.clock import measure_offset_s
 from nodelease.protocol.errors import NodeleaseError, NotFoundError, UnavailableError
-from nodelease.protocol.history import NodeHistory, Ownership, UsageReport
-from nodelease.protocol.resources import Event
+from nodelease.protocol.history import (
+    ALLOCATION_PAGE_SIZE,
+    ChargedAllocation,
+    NodeHistory,
+    Ownership,
+    UsageReport,
+)
+from nodelease.protocol.resources import Charge, Event
+from nodelease.scheduler.accounting.meters import SAVE_DELAY_S, list_open_charges, save_meters
 from nodelease.scheduler.events.archive import EventArchive, KeyValueStore, Segment, SegmentName
 from nodelease.scheduler.events.history import (
-    GRANT_KINDS,
     NOTICE_KINDS,
     RUNNING_NOTICE_KIND,
     History,
-    UsageKey,
-    UsageTotals,
     build_usage_report,
 )
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.notices import get_notice_end_times
 from nodelease.scheduler.pacing import iterate_paced
-from nodelease.scheduler.records import CHECKPOINT_KEY, CheckpointRecord, EventRecord, Record
+from nodelease.scheduler.records import CHECKPOINT_KEY, GRANT_KINDS, CheckpointRecord, EventRecord, Record
 from nodelease.scheduler.views import LedgerView
 
 SEAL_INTERVAL_S = 1.0
@@ -73,7 +81,9 @@ class EventLog:
             self._checkpoint = cast(CheckpointRecord, decode_values(values)[0]).data
             return
         ledger = self._ledger
-        history = History(ledger.counters.sequence, round(time.time(), 3), self._create_view().unix_offset_s)
+        history = History(
+            ledger.counters.sequence, round(time.time(), 3), self._create_view().event_clock.offset_s
+        )
         history.clock_id = ledger.clock_id
         history.work = {pilot.owner: pilot.work for pilot in ledger.pilots.values()}
         for owner, holder in ledger.owners.items():
@@ -93,6 +103,7 @@ class EventLog:
         work_time_s = self._read_time_s() + (FIRST_WORK_DELAY_S if has_earlier_pilots else WORK_INTERVAL_S)
         for tick in itertools.count(1):
             await asyncio.sleep(SEAL_INTERVAL_S)
+            self._ledger.counters.unix_offset_s = self._create_view().unix_offset_s  # The clock may step.
             while await self.seal_segment():
                 pass
             if tick % round(MOVE_INTERVAL_S / SEAL_INTERVAL_S) == 0:
@@ -106,11 +117,11 @@ class EventLog:
 
     async def record_work(self) -> None:
         view, history = self._create_view(), History(0, 0.0, None)
-        self._history = await self._take_history(view.unix_offset_s)
+        self._history = await self._take_history(view.event_clock.offset_s)
         history.work = dict(self._history.work)
         for record in self._ledger.events:
             if record.work is not None and record.sequence > self._history.start_sequence:
-                history.apply_event(view.build_event(record))
+                history.apply_event(view.build_replay_event(record))
         for pilot in self._ledger.pilots.values():
             if history.is_work_new(pilot.owner, work := pilot.work):
                 detail = (
@@ -129,8 +140,8 @@ class EventLog:
         view = self._create_view()
         records = list(itertools.islice(ledger.events, event_count))
         await self._wait_for_commit()
-        events = [view.build_event(record) async for record in iterate_paced(records)]
-        history = await self._take_history(view.unix_offset_s)
+        events = [view.build_replay_event(record) async for record in iterate_paced(records)]
+        history = await self._take_history(view.event_clock.offset_s)
         after_sequence, checkpoint = history.sequence, self._checkpoint
         async for event in iterate_paced(events):
             history.apply_event(event)
@@ -138,6 +149,8 @@ class EventLog:
         await self._archive.write_segment(name, Segment(1, checkpoint, events))
         self._save_checkpoint(await history.encode_paced())
         self._history = history
+        if records[-1].time_s >= ledger.now_s - SAVE_DELAY_S:  # A new leader would need their `node_counts`.
+            save_meters(ledger)
         for _ in events:
             ledger.delete(ledger.events.popleft())
         await self._wait_for_commit()
@@ -167,13 +180,14 @@ class EventLog:
         self._ledger.save(CheckpointRecord(data))
 
     def _create_view(self) -> LedgerView:
-        return LedgerView(self._ledger, time.time() - self._read_time_s())
+        return LedgerView(self._ledger, measure_offset_s(time.time, self._read_time_s))
 
     def _build_notice_records(self) -> list[EventRecord]:
         """Return provisional events for the notices that are running, or whose end is not recorded yet."""
         sequence, now_s = self._ledger.counters.sequence + 1, self._read_time_s()
         ended = EventRecord(sequence, now_s, "emptied")
         running = EventRecord(sequence + 1, now_s, RUNNING_NOTICE_KIND)
+        ended.clock_shift_s = running.clock_shift_s = self._ledger.counters.clock_shift_s
         for node, end_time_s in get_notice_end_times(self._ledger).items():
             record = ended if end_time_s <= now_s else running
             record.nodes.append(node.name)
@@ -198,7 +212,9 @@ class EventLog:
         if with_open_notices:
             records += self._build_notice_records()
         clock_id = self._ledger.clock_id
-        history = await asyncio.to_thread(History.decode, self._checkpoint, view.unix_offset_s, clock_id)
+        history = await asyncio.to_thread(
+            History.decode, self._checkpoint, view.event_clock.offset_s, clock_id
+        )
         sealed_sequence, get_correction, names = history.sequence, history.get_correction, []
         if is_needed is not None:
             all_names, listing_error = await archive.list_segments(sealed_sequence)
@@ -229,7 +245,7 @@ class EventLog:
                     yield event
                 sequence = name.last_sequence
             if skips_gaps or sequence == sealed_sequence:
-                async for event in iterate_paced(map(view.build_event, records)):
+                async for event in iterate_paced(map(view.build_replay_event, records)):
                     yield event
 
         return history, iterate_events(history.sequence)
@@ -244,8 +260,8 @@ class EventLog:
         )
         if unix_time < history.time:
             raise NotFoundError(
-                f"the event log does not cover {_format_time(unix_time)}; "
-                f"the next time that it covers is {_format_time(math.ceil(history.time))}"
+                f"the event log does not cover {self._format_time(unix_time)}; "
+                f"the next time that it covers is {self._format_time(history.time, math.ceil)}"
             )
         return history, events
 
@@ -284,50 +300,57 @@ class EventLog:
         events = self._ledger.events
         return bool(events) and after < events[0].sequence - 1
 
-    async def list_events(self, after: int, limit: int, node: str | None) -> list[Event]:
-        _, events = await self._open_log(partial(_is_after, after), skips_gaps=True)
+    async def list_events(
+        self, after: int, limit: int, node: str | None, actor: str | None = None
+    ) -> list[Event]:
+        view = self._create_view()
+        _, events = await self._open_log(partial(_is_after, after), skips_gaps=True, view=view)
         matches: list[Event] = []
         async for event in events:
             if len(matches) >= limit:
                 break
-            if event.sequence > after and (node is None or node in event.nodes):
-                matches.append(event)
+            if event.sequence > after and _is_selected(event, node, actor):
+                matches.append(view.convert_event(event))
         return matches
 
-    async def list_newest_events(self, limit: int, node: str | None) -> list[Event]:
+    async def list_newest_events(self, limit: int, node: str | None, actor: str | None = None) -> list[Event]:
         """Read ever further into the archive, until it has `limit` events."""
-        matches = deque(self._create_view().list_events(None, limit, node), limit)
+        view = self._create_view()
+        matches = deque(view.list_events(None, limit, node, actor), limit)
         segment_count, has_older_segments = 1, self.is_sealed(0)
         while len(matches) < limit and has_older_segments:
             segment_count, indexes = 4 * segment_count, itertools.count()
             matches.clear()
             _, events = await self._open_log(
-                partial(_is_among_newest, segment_count, indexes), skips_gaps=True
+                partial(_is_among_newest, segment_count, indexes), skips_gaps=True, view=view
             )
             has_older_segments = next(indexes) > segment_count
             async for event in events:
-                if node is None or node in event.nodes:
-                    matches.append(event)
+                if _is_selected(event, node, actor):
+                    matches.append(view.convert_event(event))
         return list(matches)
 
     async def get_node_history(
         self, node: str, at: float | None, *, with_archive: bool = True
     ) -> NodeHistory:
         """Return the ownerships of the newest events, or the last that started by `at` and the next."""
+        view, unix_time = self._create_view(), time.time() if at is None else at
+        at = None if at is None else view.event_clock.convert_to_replay_time(at)
         is_searched = at is None and with_archive and self.has_archive and await self.knows_node(node)
         if is_searched and (newest := await self.list_newest_events(HISTORY_EVENT_COUNT, node)):
             is_needed = partial(_is_after, newest[0].sequence - 1)
-            history, events = await self._open_log(is_needed, skips_gaps=True, with_open_notices=True)
+            history, events = await self._open_log(
+                is_needed, skips_gaps=True, with_open_notices=True, view=view
+            )
         else:
-            history, events = await self._open_log_at(at)
-        unix_time = time.time() if at is None else at
+            history, events = await self._open_log_at(at, view)
         ownerships = [history.ownerships[node]] if node in history.ownerships else []
         previous_time = history.time
         async for event in events:
             if event.kind == "restored" and at is not None and previous_time < at < event.time:
                 raise NotFoundError(
-                    f"the event log does not cover {_format_time(at)}, because a backup of "
-                    f"{_format_time(previous_time)} was restored at {_format_time(event.time)}"
+                    f"the event log does not cover {self._format_time(at)}, because a backup of "
+                    f"{self._format_time(previous_time)} was restored at {self._format_time(event.time)}"
                 )
             previous_time = event.time
             if node not in event.nodes:
@@ -335,8 +358,12 @@ class EventLog:
             history.apply_event(event)
             if (latest := history.ownerships.get(node)) is None:
                 continue
-            if ownerships and (ownerships[-1].owner, ownerships[-1].epoch) == (latest.owner, latest.epoch):
+            if ownerships and _get_grant_key(ownerships[-1]) == _get_grant_key(latest):
                 ownerships.pop()
+            elif ownerships and ownerships[-1].end_time is None:
+                ownerships[-1] = replace(
+                    ownerships[-1], end_time=latest.start_time, end_reason=latest.start_reason
+                )
             ownerships.append(replace(latest, end_time=None) if event.kind == RUNNING_NOTICE_KIND else latest)
             if (
                 at is not None
@@ -354,27 +381,93 @@ class EventLog:
         )
         if at is not None:
             ownerships = ownerships[max(0, len(started) - 1) : len(started) + 1]
+        convert = view.event_clock.convert_to_unix_time
+        ownerships = [
+            replace(o, start_time=convert(o.start_time), end_time=o.end_time and convert(o.end_time))
+            for o in ownerships
+        ]
         return NodeHistory(node, round(unix_time, 3), started[-1].owner if is_owned else None, ownerships)
 
     async def get_usage(self, since: float | None, until: float | None, user: str | None) -> UsageReport:
         """Without `user`, report every user's."""
         now = round(time.time(), 3)
+        view = self._create_view()  # One clock offset, so that both replays round each time alike.
+        since, until = (t and view.event_clock.convert_to_replay_time(t) for t in (since, until))
         if until is not None and until >= now:
             until = None
-        view = self._create_view()  # One clock offset, so that both replays round each time alike.
+        open_charges = list_open_charges(self._ledger)  # With no `await` before the events are listed.
         history = await self._replay_events(until, view)
         if until is None:
+            for name, charge in open_charges:
+                history.add_charge(name, charge)
             for pilot in self._ledger.pilots.values():
                 history.apply_work(pilot.owner, pilot.record.user, pilot.work)
         end_time = max(now, history.time) if until is None else until
         after = {
             key: usage for key, usage in history.compute_usage(end_time).items() if user in (None, key[0])
         }
-        before: dict[UsageKey, UsageTotals] = {}
         start_time = min(max(since or 0.0, history.start_time), end_time)
-        if start_time > history.start_time:
-            before = (await self._replay_events(start_time, view)).compute_usage(start_time)
-        return build_usage_report(start_time, end_time, before, after if start_time < end_time else {})
+        earlier = await self._replay_events(start_time, view) if start_time > history.start_time else None
+        before = earlier.compute_usage(start_time) if earlier else {}
+        first_time, last_time = map(view.event_clock.convert_to_unix_time, (start_time, end_time))
+        report = build_usage_report(first_time, last_time, before, after if start_time < end_time else {})
+        report.accounts = history.sum_charges(user, earlier) if start_time < end_time else []
+        return report
+
+    async def list_charged_allocations(
+        self, since: float | None, until: float | None, after: int, user: str | None
+    ) -> list[ChargedAllocation]:
+        """Raise `NotFoundError` if the archive lacks a part of the period. A bill would be too low."""
+        last_sequence = self._ledger.events[-1].sequence if self._ledger.events else 0
+        view = self._create_view()
+        since, until = (t and view.event_clock.convert_to_replay_time(t) for t in (since, until))
+        history, events = await self._open_log(
+            lambda last, time: last > after and time > (since or 0.0), view=view
+        )
+        sequence, end_time, allocations = history.sequence, history.time, list[ChargedAllocation]()
+        if sequence <= max(after, history.start_sequence) or end_time <= (since or 0.0):
+            async for event in events:
+                sequence, end_time = event.sequence, event.time
+                if len(allocations) == ALLOCATION_PAGE_SIZE or (until is not None and end_time > until):
+                    return allocations
+                if (
+                    event.charge
+                    and sequence > after
+                    and end_time > (since or 0.0)
+                    and user in (None, event.user)
+                ):
+                    allocations.append(_build_allocation(view.convert_event(event), event.charge))
+            if sequence >= last_sequence:
+                return allocations
+        raise NotFoundError(f"the event log has a gap at {self._format_time(end_time)}; state another period")
+
+    def _format_time(self, replay_time: float, round_time: Callable[[float], int] = math.floor) -> str:
+        unix_time = round_time(self._create_view().event_clock.convert_to_unix_time(replay_time))
+        return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(unix_time))
+
+
+def _build_allocation(event: Event, charge: Charge) -> ChargedAllocation:
+    return ChargedAllocation(
+        charge.account,
+        charge.node_s,
+        charge.charged_node_s,
+        charge.credited_node_s,
+        sequence=event.sequence,
+        owner=event.owner or "",
+        user=event.user or "",
+        state=event.kind,
+        start_time=round(event.time - charge.duration_s, 3),
+        end_time=event.time,
+        batch_job_id=charge.batch_job_id,
+    )
+
+
+def _get_grant_key(ownership: Ownership) -> tuple[str, int | None, float]:
+    return ownership.owner, ownership.epoch, ownership.start_time
+
+
+def _is_selected(event: Event, node: str | None, actor: str | None) -> bool:
+    return (node is None or node in event.nodes) and actor in (None, event.actor)
 
 
 def _is_after(after: int, last_sequence: int, _: float) -> bool:
@@ -383,7 +476,3 @@ def _is_after(after: int, last_sequence: int, _: float) -> bool:
 
 def _is_among_newest(segment_count: int, indexes: Iterator[int], *_: float) -> bool:
     return next(indexes) < segment_count
-
-
-def _format_time(unix_time: float) -> str:
-    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(unix_time))

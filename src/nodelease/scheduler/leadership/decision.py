@@ -8,8 +8,9 @@ from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
+from nodelease.scheduler.leadership.call_history import CallHistory
 from nodelease.scheduler.leadership.ranking import PARTS, Fault, Part, find_fault, rank_replicas
-from nodelease.scheduler.leadership.reports import CallFailure, PeerCounts, ReplicaReport
+from nodelease.scheduler.leadership.reports import LOSSY_CALL, CallFailure, PeerCounts, ReplicaReport
 from nodelease.scheduler.records import FORMAT_VERSION
 
 Role = Literal["leader", "candidate", "unready"]
@@ -24,6 +25,7 @@ CUT_OFF_FACTOR = (
     4  # A stalled request needs no confirmation if a follower reaches this many times the agents.
 )
 RELAY_MEMORY_S = 3.0  # A client's failure to reach the leader counts for this long.
+WAIT_MEMORY_S = 1.5  # A waiting client polls a follower once a second.
 BUSY_MEMORY_S = 3.0
 COMMIT_SAMPLE_COUNT = 2
 
@@ -62,6 +64,8 @@ class LeadershipDecision:
         self._commit_start_times_s = deque([-math.inf], maxlen=COMMIT_SAMPLE_COUNT)
         self._busy_at_s = self._stalled_at_s = self._resigned_at_s = -math.inf
         self._relay_target, self._relayed_at_s = "", -math.inf
+        self._wait_times_s: dict[str, float] = {}  # When a client last waited for each replica.
+        self._call_history = CallHistory(name)
         self._suspicion: _Suspicion | None = None
         self._fault_times_s: dict[tuple[str, Part], float] = {}  # When each began.
         self.faults: list[tuple[str, Fault]] = []  # Of any replica, once they have lasted `CONFIRMATION_S`.
@@ -76,13 +80,17 @@ class LeadershipDecision:
         for name, report in reports.items():
             if self.is_new_report(name, report):
                 self._reports[name] = (report, now_s if name in self._reports else -math.inf)
+                for callee, failure in report.calls.items():
+                    self._call_history.record_call(name, callee, failure, now_s)
+        for callee, failure in self._calls.items():
+            self._call_history.record_call(self._name, callee, failure, now_s)
 
     def is_new_report(self, name: str, report: ReplicaReport) -> bool:
         previous = self._reports.get(name)
         return name != self._name and (previous is None or previous[0].time_s != report.time_s)
 
     def record_call(self, name: str, failure: CallFailure | None) -> None:
-        self.has_news |= (failure is None) != (self._calls.get(name) is None)
+        self.has_news |= failure != self._calls.get(name)
         self._calls[name] = failure
 
     def record_commit(self, duration_s: float, started_at_s: float) -> None:
@@ -100,6 +108,24 @@ class LeadershipDecision:
         """A client cannot reach `leader_name`, and asks this follower to forward its call."""
         self.has_news |= leader_name != self._get_relay_target(now_s)
         self._relay_target, self._relayed_at_s = leader_name, now_s
+
+    def record_waiting_client(self, leader_name: str, now_s: float) -> None:
+        """A client's call to `leader_name` is slow, so it polls this follower for another leader."""
+        self._wait_times_s[leader_name] = now_s
+
+    def has_waiting_client(self, name: str, now_s: float) -> bool:
+        return now_s < self._wait_times_s.get(name, -math.inf) + WAIT_MEMORY_S
+
+    def _has_broken_path(self, rival_name: str, now_s: float) -> bool:
+        """Return whether a client waits, and TCP shows every follower a fault that the rival lacks."""
+        reports = self._get_current_reports(now_s)
+        failures = [report.calls.get(self._name) for report in reports.values()]
+        return (
+            len(failures) > 1
+            and all(failure and not failure.is_stall for failure in failures)
+            and any(failure and failure.delays_client for failure in failures)
+            and not self._call_history.has_failed_recently(rival_name, now_s)
+        )
 
     def _get_relay_target(self, now_s: float) -> str:
         return self._relay_target if now_s < self._relayed_at_s + RELAY_MEMORY_S else ""
@@ -197,7 +223,9 @@ class LeadershipDecision:
             suspicion = self._suspicion = _Suspicion(
                 fault.part, self._finished.started_at_s, now_s, began_at_s, agent_count
             )
-        confirmed_names = [name for name in best_names if self._is_confirmed(reports[name], suspicion, now_s)]
+        confirmed_names = [
+            name for name in best_names if self._is_confirmed(name, reports[name], suspicion, now_s)
+        ]
         if not confirmed_names:
             return None
         successor = max(confirmed_names, key=lambda name: reports[name].agent_count)
@@ -205,15 +233,20 @@ class LeadershipDecision:
         self.set_role("unready")
         return Resignation(successor, f"{self._name} {fault.description}")
 
-    def _is_confirmed(self, rival: ReplicaReport, suspicion: _Suspicion, now_s: float) -> bool:
+    def _is_confirmed(self, name: str, rival: ReplicaReport, suspicion: _Suspicion, now_s: float) -> bool:
         """The rival must have measured since the fault, which may also be its own."""
+        # If both lose packets, the rival is better only by chance, unless the leader's fault lasts.
+        is_loss_shared = all(self._call_history.is_lossy(n, now_s) for n in (self._name, name))
+        may_skip_confirmation = suspicion.part == "clients" and not is_loss_shared
+        if may_skip_confirmation and self._has_broken_path(name, now_s):
+            return True
         if (
             rival.has_sent_data
             and self._has_stalled_request(now_s)
             and rival.agent_count >= max(1, CUT_OFF_FACTOR * self._counts.agent_count)
         ):
             required_time_s = suspicion.measured_at_s
-        elif suspicion.part == "clients" and self._has_stalled_client(now_s):
+        elif may_skip_confirmation and self._has_stalled_client(now_s):
             required_time_s = suspicion.noticed_at_s
         else:
             duration_s = HOLD_DOWN_CONFIRMATION_S if rival.has_resigned else CONFIRMATION_S
@@ -224,6 +257,11 @@ class LeadershipDecision:
         faults = [
             (name, f) for name in reports for p in PARTS if (f := find_fault(reports, p, name, reports))
         ]
+        # A lossy path can also keep a running replica from publishing its report.
+        lossy_names = {n for r in reports.values() for n, call in r.calls.items() if call == LOSSY_CALL}
+        for name in sorted(lossy_names - reports.keys()):
+            if fault := find_fault({**reports, name: ReplicaReport(now_s)}, "clients", name, reports):
+                faults.append((name, fault))
         times_s = {(name, f.part): self._fault_times_s.get((name, f.part), now_s) for name, f in faults}
         self._fault_times_s = times_s
         self.faults = [(name, f) for name, f in faults if now_s >= times_s[name, f.part] + CONFIRMATION_S]

@@ -16,7 +16,11 @@ class CallFailure(Struct, frozen=True):
     """A full-size call to a replica's `http_address` has not completed."""
 
     cause: str
-    is_stall: bool = False  # The connection was accepted, so the replica may only be busy.
+    is_stall: bool = False  # Its machine has received the call, so the replica may only be busy.
+    delays_client: bool = False  # A client has told the caller that it waits for that replica.
+
+
+LOSSY_CALL = CallFailure("the transfer stalls")  # It was accepted, and then needed retransmissions.
 
 
 class ReplicaReport(Struct, frozen=True, array_like=True):

@@ -196,7 +196,7 @@ def _compute_reconnect_deadline(ledger: Ledger, pilot: Pilot) -> float:
         return ledger.now_s
     lease_s = ledger.timeouts.pilot_lease_s
     report_time_s = min(
-        ledger.first_report_time_s, ledger.elected_time_s + (STARTUP_LEASE_COUNT - 1) * lease_s
+        ledger.liveness.first_report_time_s, ledger.elected_time_s + (STARTUP_LEASE_COUNT - 1) * lease_s
     )
     return max(report_time_s, ledger.greeted_time_s) + lease_s
 

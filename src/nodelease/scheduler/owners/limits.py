@@ -12,7 +12,7 @@ from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.planning.admission import UrgentSchedule
 from nodelease.scheduler.planning.bookings import distribute_nodes
-from nodelease.scheduler.planning.demands import ANY_NODE, Demand, create_constraints
+from nodelease.scheduler.planning.demands import ANY_NODE, Demand, count_firm_nodes, create_constraints
 from nodelease.scheduler.planning.plan import create_schedule
 from nodelease.scheduler.planning.pools import Pool
 from nodelease.scheduler.planning.results import Scope
@@ -66,7 +66,7 @@ def check_user_limits(ledger: Ledger, spec: JobSpec | PilotSpec | UrgentSpec, us
         )
     if isinstance(spec, UrgentSpec):
         return
-    name, firm_count = ("min_nodes", spec.min_nodes) if isinstance(spec, PilotSpec) else ("nodes", spec.nodes)
+    name, firm_count = "min_nodes" if isinstance(spec, PilotSpec) else "nodes", count_firm_nodes(spec)
     node_count = _count_site_nodes(ledger)
     headroom = policy.get_headroom(node_count) if ledger.config.headroom_limits_jobs else 0
     if headroom and firm_count > max(0, node_count - headroom):
@@ -100,6 +100,8 @@ def _list_open_requests(ledger: Ledger, user: str) -> list[Run]:
 
 
 def _count_request_nodes(run: Run) -> int:
+    if run.pilot:
+        return len(run.nodes) + (0 if run.record.nodes else run.missing_node_count)
     is_running = (run.ranks or run.stopping_ranks) and not run.record.needs_restart
     return len(run.nodes) if is_running else run.record.spec.nodes
 
@@ -126,7 +128,8 @@ def _compute_quota_use(ledger: Ledger, run: Run, walltime_s: float) -> _QuotaUse
     )
 
 
-def check_urgent_limits(ledger: Ledger, spec: UrgentSpec, principal: Principal) -> None:
+def check_urgent_limits(ledger: Ledger, spec: UrgentSpec, principal: Principal, added_count: int = 0) -> None:
+    """A resize passes the `added_count` of its nodes that its pilot does not hold yet."""
     if principal.role != "admin":
         check_user_limits(ledger, spec, principal.user)
     if (quota := _get_urgent_quota(ledger, principal)) is None:
@@ -140,10 +143,12 @@ def check_urgent_limits(ledger: Ledger, spec: UrgentSpec, principal: Principal) 
     uses = [_compute_quota_use(ledger, run, run.record.spec.walltime_s) for run in runs]
     if start_time_s > ledger.now_s:  # The planner sets separate nodes aside for each advance notice at once.
         announced_count = _count_announced_nodes(ledger, principal.user, uses, start_time_s)
-        _check_urgent_quota(ledger, principal.user, quota, start_time_s, announced_count, spec.nodes)
+        _check_urgent_quota(
+            ledger, principal.user, quota, start_time_s, announced_count, spec.nodes, added_count
+        )
     for time_s, held_count in _iterate_held_counts([*uses, _QuotaUse(start_time_s, end_time_s, 0)]):
         if start_time_s <= time_s <= max(start_time_s, end_time_s):
-            _check_urgent_quota(ledger, principal.user, quota, time_s, held_count, spec.nodes)
+            _check_urgent_quota(ledger, principal.user, quota, time_s, held_count, spec.nodes, added_count)
 
 
 def _count_announced_nodes(ledger: Ledger, user: str, uses: list[_QuotaUse], time_s: float) -> int:
@@ -219,12 +224,22 @@ def _raise_quota(ledger: Ledger, user: str, quota: int, time_s: float) -> int:
 
 
 def _check_urgent_quota(
-    ledger: Ledger, user: str, quota: int, time_s: float, held_count: int, node_count: int = 0
+    ledger: Ledger,
+    user: str,
+    quota: int,
+    time_s: float,
+    held_count: int,
+    node_count: int = 0,
+    added_count: int = 0,
 ) -> None:
-    """An extension adds a `node_count` of 0."""
-    if held_count + node_count > _raise_quota(ledger, user, quota, time_s):
+    """An extension has a `node_count` of 0. A resize adds only `added_count` of its `node_count`."""
+    added_count = added_count or node_count
+    if held_count + added_count > _raise_quota(ledger, user, quota, time_s):
+        added = (
+            "$nodes and " if added_count == node_count else f"the {added_count} nodes that $nodes adds and "
+        )
         raise ForbiddenError(
-            f"{'$nodes and ' if node_count else ''}the {held_count} nodes of open requests exceed "
+            f"{added if node_count else ''}the {held_count} nodes of open requests exceed "
             f"$urgent_node_quota of user {user!r}; ask for a token with a larger one",
             **({"nodes": node_count} if node_count else {}),
             urgent_node_quota=quota,
@@ -304,7 +319,8 @@ def select_releasable_nodes(ledger: Ledger, pilot: Pilot, nodes: list[Node]) -> 
 def check_larger_minimum(ledger: Ledger, pilot: Pilot, min_nodes: int, *, is_admin: bool) -> None:
     """Reject a larger minimum of a running pilot if urgent requests are promised those nodes."""
     held_count = pilot.regular_node_count
-    added_count = min(min_nodes, held_count) - min(pilot.record.spec.min_nodes, held_count)
+    kept_count = max(min(pilot.record.spec.min_nodes, held_count), pilot.urgent_node_count)
+    added_count = min(min_nodes, held_count) - kept_count
     if added_count <= 0:
         return
     timeline = _create_full_schedule(ledger, pilot.end_time_s).timeline

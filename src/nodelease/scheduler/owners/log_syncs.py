@@ -1,13 +1,17 @@
 """The wait for the logs of ranks that have exited, or were stopped because another had failed.
 
-It delays no handoff, and is not stored: the ledger ends the run and frees its nodes as usual, and only
-clients see the run as `running` until the logs are synced. A new leader does not wait.
+It delays no handoff: the ledger ends the run and frees its nodes as usual, and only clients and dependent
+jobs see the run as `running` until the logs are synced. The wait is stored with the rank's end, and agents
+repeat each result, so a new leader resumes it.
 """
+
+from collections.abc import Iterable
 
 from nodelease.protocol.limits import truncate_text
 from nodelease.protocol.node import LOG_WAIT_TIMEOUT_S, NodeReport, RevokedLog
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.run_ends import end_log_wait, remove_syncing_rank
 
 
 def start_log_wait(ledger: Ledger, run: Run, node: Node, report: NodeReport) -> None:
@@ -21,8 +25,13 @@ def start_log_wait(ledger: Ledger, run: Run, node: Node, report: NodeReport) -> 
 def add_syncing_rank(ledger: Ledger, run: Run, node: Node, index: int, output_error: str) -> None:
     """`output_error` stays unless the node reports the result of the sync in time."""
     run.syncing_ranks[node.name] = index
-    ledger.syncing_runs.setdefault(node.name, {})[run.owner] = run
     run.record.output_errors[index] = truncate_text(output_error)
+    await_logs(ledger, run, [node.name])
+
+
+def await_logs(ledger: Ledger, run: Run, names: Iterable[str]) -> None:
+    for name in names:
+        ledger.syncing_runs.setdefault(name, {})[run.owner] = run
     timeout_time_s = ledger.now_s + LOG_WAIT_TIMEOUT_S
     ledger.timers.set(f"logs/{run.owner}", timeout_time_s, lambda: end_log_wait(ledger, run))
 
@@ -34,16 +43,10 @@ def apply_log_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
         if (log := _find_log(run, report)) is not None:
             if log.is_syncing:
                 continue
-            del run.record.output_errors[index := run.syncing_ranks[node.name]]
+            run.record.output_errors.pop(index := run.syncing_ranks[node.name], None)
             if log.output_error:
                 run.record.output_errors[index] = truncate_text(log.output_error)
-        _remove_syncing_rank(ledger, run, node.name)
-
-
-def end_log_wait(ledger: Ledger, run: Run) -> None:
-    """The logs that are still awaited stay marked as incomplete."""
-    for name in list(run.syncing_ranks):
-        _remove_syncing_rank(ledger, run, name)
+        remove_syncing_rank(ledger, run, node.name)
 
 
 def _find_log(run: Run, report: NodeReport) -> RevokedLog | None:
@@ -52,19 +55,3 @@ def _find_log(run: Run, report: NodeReport) -> RevokedLog | None:
     if report.command_epoch == epoch and (report.pending_exit or report.exit_code is not None):
         own_log = RevokedLog(epoch, report.pending_exit is not None, report.output_error)
     return next((log for log in report.revoked_logs if log.epoch == epoch), own_log)
-
-
-def _remove_syncing_rank(ledger: Ledger, run: Run, name: str) -> None:
-    del run.syncing_ranks[name]
-    runs = ledger.syncing_runs.pop(name, {})
-    if other_runs := {owner: each for owner, each in runs.items() if each is not run}:
-        ledger.syncing_runs[name] = other_runs
-    if not run.syncing_ranks:
-        _publish_run(ledger, run)
-
-
-def _publish_run(ledger: Ledger, run: Run) -> None:
-    ledger.timers.cancel(f"logs/{run.owner}")
-    ledger.outbox.topics[run.owner] = None
-    if ledger.runs.get(run.owner) is run:  # It may have left the history.
-        ledger.save(run.record)

@@ -55,7 +55,8 @@ def _decline_offer(ledger: Ledger, offer: OpenOffer) -> None:
     else:
         pilot.offer_backoffs_s.pop(offer.kind, None)
         pilot.declined_kinds.discard(offer.kind)
-    ledger.set_preferred_pilot(offer.nodes.values(), None)
+    if offer.kind != "extension":
+        ledger.set_preferred_pilot(offer.nodes.values(), None)
     ledger.close_offer(offer)
 
 

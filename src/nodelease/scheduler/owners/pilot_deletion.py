@@ -9,6 +9,8 @@ import math
 
 from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import ConflictError, UnavailableError
+from nodelease.protocol.resources import Actor
+from nodelease.scheduler.audit import attribute_changes, get_current_call
 from nodelease.scheduler.entities import Pilot, Seal
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.incarnations import DELETION_TOPIC, end_incarnation
@@ -34,14 +36,17 @@ def delete_pilot(ledger: Ledger, pilot: Pilot, *, force: bool) -> Seal | None:
             remaining_s = max(0, math.ceil(_compute_stop_deadline(ledger, pilot) - ledger.now_s))
             message += f", or delete it with force in {remaining_s} s"
         raise ConflictError(message)
+    actor = call.actor if (call := get_current_call()) else None
     if not force:
         if not _has_exact_counts(pilot):
             open_pilot(ledger, pilot)
             seal = _request_seal(ledger, pilot)
             seal.deletion_deadline_s = ledger.now_s + DELETION_TIMEOUT_S
+            record.deleted_by = actor
+            ledger.mark_pilot(pilot)
             return seal
         require_finished_tasks(pilot, _count_unfinished_tasks(pilot))
-    _mark_deleted(ledger, pilot)
+    _mark_deleted(ledger, pilot, actor)
     return None
 
 
@@ -60,7 +65,8 @@ def require_finished_tasks(pilot: Pilot, unfinished_count: int) -> None:
         )
 
 
-def _mark_deleted(ledger: Ledger, pilot: Pilot) -> None:
+def _mark_deleted(ledger: Ledger, pilot: Pilot, actor: Actor | None = None) -> None:
+    pilot.record.deleted_by = actor
     pilot.record.is_deleted, pilot.record.needs_process, pilot.seal = True, False, None
     end_incarnation(ledger, pilot, "the pilot is deleted", is_dead=False)
     ledger.mark_pilot(pilot)
@@ -103,7 +109,7 @@ def advance_seal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
         seal.applies_retention and _is_expired(ledger, pilot)
     )
     if is_due and not seal.unfinished_count:
-        _mark_deleted(ledger, pilot)
+        _mark_deleted(ledger, pilot, record.deleted_by if ledger.now_s < seal.deletion_deadline_s else None)
     elif is_unused:  # A fenced process gets no further `Allocation`, so it stays sealed.
         record.needs_process, record.has_final_counts, record.closed_time_s = False, True, ledger.now_s
         end_incarnation(ledger, pilot, f"the pilot is {record.state}, and no client calls it", is_dead=False)
@@ -139,7 +145,8 @@ def list_deletable_pilots(ledger: Ledger) -> list[Pilot]:
 def remove_pilot(ledger: Ledger, pilot: Pilot) -> None:
     """Forget a deleted pilot whose data is gone. Its name is free again."""
     record, counters = pilot.record, ledger.counters
-    ledger.record_event("deleted", pilot.owner, work=pilot.work)
+    with attribute_changes(record.deleted_by):
+        ledger.record_event("deleted", pilot.owner, work=pilot.work)
     counters.deleted_incarnation = max(counters.deleted_incarnation, record.incarnation_number)
     ledger.timers.cancel(f"lease/{pilot.name}")
     del ledger.pilots[pilot.name], ledger.owners[pilot.owner]

@@ -2,7 +2,8 @@
 
 import hashlib
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from operator import attrgetter
 
 from msgspec.structs import asdict, astuple, replace
 
@@ -20,7 +21,10 @@ from nodelease.protocol.errors import ConflictError, InvalidInputError, Unavaila
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.message import LeaseTimeouts
 from nodelease.protocol.resources import DEFAULT_NOTICE_S, PilotResize, PilotSpec
-from nodelease.scheduler.entities import Node, Pilot
+from nodelease.protocol.workers import SUCCESS_REASON
+from nodelease.scheduler.accounting.budgets import require_budget
+from nodelease.scheduler.accounting.meters import close_meter, credit_killed_tasks, exclude_from_credit
+from nodelease.scheduler.entities import Node, Pilot, Run, split_nodes
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.incarnations import get_unobserved_time, set_lease_timer, start_incarnation
 from nodelease.scheduler.owners.limits import (
@@ -31,8 +35,15 @@ from nodelease.scheduler.owners.limits import (
     validate_node_count,
     validate_notice,
 )
+from nodelease.scheduler.owners.run_ends import end_run
 from nodelease.scheduler.ownership.states import Granted, Reclaiming
-from nodelease.scheduler.ownership.transitions import fence_nodes, grant_nodes, track_loan
+from nodelease.scheduler.ownership.transitions import (
+    AssignRequest,
+    apply_event,
+    fence_nodes,
+    grant_nodes,
+    track_loans,
+)
 from nodelease.scheduler.records import PilotRecord
 
 MIN_OPEN_DURATION_S = 30.0  # The process of a pilot without nodes stays this long after a client asks for it.
@@ -42,7 +53,8 @@ KEPT_START_CALL_COUNT = 8
 UNOBSERVED_RENEWAL_COUNT = 3  # After a failover within this many intervals, no pilot's record is rewritten.
 
 
-def _validate_spec(ledger: Ledger, spec: PilotSpec, user: str, *, is_admin: bool) -> None:
+def _validate_spec(ledger: Ledger, spec: PilotSpec, user: str, *, is_admin: bool, is_urgent: bool) -> None:
+    """An urgent request for more nodes than the cluster has is valid, and is refused."""
     validate_name("name", spec.name)
     if spec.min_nodes > spec.nodes:
         raise InvalidInputError(
@@ -55,26 +67,37 @@ def _validate_spec(ledger: Ledger, spec: PilotSpec, user: str, *, is_admin: bool
         raise InvalidInputError(
             f"$min_nodes exceeds the site's {max_pilot_min_nodes=}", min_nodes=spec.min_nodes
         )
-    validate_node_count(ledger, spec)
+    if not is_urgent:
+        validate_node_count(ledger, spec)
     if not is_admin:
         check_user_limits(ledger, spec, user)
 
 
 def submit_pilot(
-    ledger: Ledger, spec: PilotSpec, user: str, secret: bytes, call_id: str, *, is_admin: bool
+    ledger: Ledger,
+    spec: PilotSpec,
+    user: str,
+    secret: bytes,
+    call_id: str,
+    select_account: Callable[[], str],
+    *,
+    is_admin: bool,
+    is_urgent: bool = False,
 ) -> Pilot:
     """Queue a pilot. One that has ended keeps its task queue; `secret` is used only by a new one.
 
     A retry has the same `call_id`, and returns the pilot as it is, even if it has ended meanwhile.
+    With `is_urgent` it bypasses the queue, and the caller adds the request that starts it.
     """
     pilot = ledger.pilots.get(spec.name)
     if pilot is not None and pilot.record.is_deleted:
         raise UnavailableError(f"name={spec.name!r} belongs to a pilot that is being deleted; try again")
     if pilot is not None and pilot.record.user == user and call_id in pilot.record.start_call_ids:
         return pilot
-    _validate_spec(ledger, spec, user, is_admin=is_admin)
+    _validate_spec(ledger, spec, user, is_admin=is_admin, is_urgent=is_urgent)
     if spec.notice_s > DEFAULT_NOTICE_S:
         validate_notice(spec)
+    account = "" if pilot and pilot.record.state in ACTIVE_STATES else select_account()
     if pilot is None:
         queue_id = f"{spec.name}-{hashlib.sha256(secret).hexdigest()[:8]}"
         pilot = Pilot(spec.name, PilotRecord(user, queue_id, secret, spec, 0, "queued", needs_process=False))
@@ -83,7 +106,7 @@ def submit_pilot(
     elif pilot.record.user != user:
         raise ConflictError(f"name={spec.name!r} belongs to another user's pilot; use another name")
     elif pilot.record.state in ACTIVE_STATES:
-        if pilot.record.spec != spec:
+        if not is_same_start(pilot, spec):
             raise ConflictError(
                 f"name={spec.name!r} is already {pilot.record.state} with other parameters; "
                 "resize or stop that pilot, or use another name"
@@ -94,16 +117,28 @@ def submit_pilot(
     record = pilot.record
     if record.state != "stopping":  # No attempt runs under an earlier lease.
         record.lease_timeouts = ledger.timeouts.lease_timeouts
-    record.spec, record.state, record.sequence = spec, "queued", ledger.issue_sequence()
+    record.account = account
+    record.spec, record.state, record.sequence = (
+        replace(spec, account=None),  # Clients and pilots of 0.5.0 decode it.
+        "starting" if is_urgent else "queued",
+        ledger.issue_sequence(),
+    )
     record.start_time_s = record.end_time_s = record.reason = record.due_time_s = None
-    record.is_restricted, pilot.seal = not is_admin, None
+    record.is_restricted, record.is_urgent, pilot.seal = not is_admin, is_urgent, None
     ledger.planned_entries.pop(pilot.owner, None)
-    ledger.waiting[pilot.owner] = pilot
+    if not is_urgent:
+        ledger.waiting[pilot.owner] = pilot
     ledger.mark_pilot(pilot)
     ledger.record_event("submitted", pilot.owner, detail=f"nodes={spec.nodes}")
-    if len(ledger.waiting) <= MAX_PREPARED_QUEUE_LENGTH and _has_idle_process_quota(ledger, user):
+    if is_urgent or (
+        len(ledger.waiting) <= MAX_PREPARED_QUEUE_LENGTH and _has_idle_process_quota(ledger, user)
+    ):
         _require_process(ledger, pilot)
     return pilot
+
+
+def is_same_start(pilot: Pilot, spec: PilotSpec) -> bool:
+    return pilot.record.spec == replace(spec, account=None) and spec.account in (None, pilot.record.account)
 
 
 def _record_start_call(ledger: Ledger, pilot: Pilot, call_id: str) -> None:
@@ -150,9 +185,9 @@ def recover_pilots(ledger: Ledger) -> None:
             _track_running_pilot(ledger, pilot)
         if pilot.record.incarnation is not None:
             set_lease_timer(ledger, pilot)
-        for node in pilot.loaned_nodes.values():
-            if isinstance(node.state, Granted):
-                track_loan(ledger, node, node.state)
+        for nodes in split_nodes(list(pilot.loaned_nodes.values()), attrgetter("state")):
+            if isinstance(nodes[0].state, Granted):
+                track_loans(ledger, nodes, nodes[0].state)
     due_time_s = (
         ledger.leaderless_period_s[0] + UNOBSERVED_RENEWAL_COUNT * ledger.timeouts.pilot_renewal_interval_s
     )
@@ -176,12 +211,14 @@ def _raise_lease_timeouts(ledger: Ledger, pilot: Pilot) -> None:
         ledger.mark_pilot(pilot)
 
 
-def start_pilot(ledger: Ledger, pilot: Pilot, nodes: list[Node], epoch: int) -> None:
+def start_pilot(
+    ledger: Ledger, pilot: Pilot, nodes: list[Node], epoch: int, request: str | None = None
+) -> None:
     record = pilot.record
     record.state, record.start_time_s = "running", ledger.now_s
     record.end_time_s = ledger.now_s + record.spec.walltime_s
     _require_process(ledger, pilot)
-    grant_nodes(ledger, nodes, pilot, epoch, record.end_time_s)
+    grant_nodes(ledger, nodes, pilot, epoch, record.end_time_s, request=request)
     ledger.mark_pilot(pilot)
     _track_running_pilot(ledger, pilot)
 
@@ -200,6 +237,7 @@ def stop_pilot(ledger: Ledger, pilot: Pilot, reason: str) -> None:
     record = pilot.record
     if record.state not in ACTIVE_STATES:
         return
+    charge = close_meter(ledger, pilot)
     record.state = "stopping" if record.needs_process else "ended"  # Without a process it has no attempt.
     record.reason, record.end_time_s = reason, ledger.now_s
     pilot.stop_version = (ledger.term, ledger.step)
@@ -212,24 +250,70 @@ def stop_pilot(ledger: Ledger, pilot: Pilot, reason: str) -> None:
     ledger.waiting.pop(pilot.owner, None)
     ledger.running_pilots.pop(pilot.name, None)
     ledger.mark_pilot(pilot)
-    ledger.record_event("stopped", pilot.owner, nodes, detail=reason)
+    ledger.record_event("stopped", pilot.owner, nodes, detail=reason, charge=charge)
+    for run in list(pilot.requests.values()):
+        end_run(ledger, run, "succeeded" if run.record.nodes else "cancelled", f"{pilot.owner}: {reason}")
 
 
 def resize_pilot(ledger: Ledger, pilot: Pilot, resize: PilotResize, *, is_admin: bool) -> None:
     """Change the pilot's bounds. It grows through offers, and nodes above its maximum are reclaimed."""
+    spec = validate_resize(ledger, pilot, resize, is_admin=is_admin)
+    check_larger_minimum(ledger, pilot, spec.min_nodes, is_admin=is_admin)
+    if spec.nodes > pilot.record.spec.nodes or spec.node_limit > pilot.record.spec.node_limit:
+        require_budget(ledger, pilot.record.account)
+    pilot.record.is_restricted = not is_admin
+    apply_resize(ledger, pilot, resize)
+
+
+def _list_changes(resize: PilotResize) -> dict[str, int]:
+    return {name: value for name, value in asdict(resize).items() if value is not None}
+
+
+def validate_resize(
+    ledger: Ledger, pilot: Pilot, resize: PilotResize, request: Run | None = None, *, is_admin: bool = False
+) -> PilotSpec:
+    """Return the spec after `resize`, which the urgent `request` may ask for."""
     record = pilot.record
     if record.state not in ACTIVE_STATES:
         raise ConflictError(f"pilot {pilot.name!r} is {record.state}; start it instead of resizing it")
-    changes = {name: value for name, value in asdict(resize).items() if value is not None}
-    if not changes:
+    if pending := pilot.find_unanswered_request(ledger.now_s):
+        raise ConflictError(
+            f"pilot {pilot.name!r} waits for the answer to {pending.owner}; resize it afterwards"
+        )
+    if not (changes := _list_changes(resize)):
         raise InvalidInputError("a resize needs at least one of nodes, min_nodes and max_nodes")
     spec = replace(record.spec, **changes)
     # The walltime and the priority do not change, so they may exceed the limits for users.
     # So may a `min_nodes` that does not rise: the cluster can have shrunk since the pilot's start.
     is_exempt = is_admin or spec.min_nodes <= record.spec.min_nodes
-    _validate_spec(ledger, replace(spec, walltime_s=1.0, priority=0), record.user, is_admin=is_exempt)
-    check_larger_minimum(ledger, pilot, spec.min_nodes, is_admin=is_admin)
-    record.spec, record.is_restricted = spec, not is_admin
+    checked_spec = replace(spec, walltime_s=1.0, priority=0)
+    _validate_spec(ledger, checked_spec, record.user, is_admin=is_exempt, is_urgent=request is not None)
+    return spec
+
+
+def sort_by_waste(ledger: Ledger, nodes: Iterable[Node]) -> list[Node]:
+    """Return a pilot's `nodes` with the unusable ones first, and then by the work that a kill would lose."""
+    now_s = ledger.now_s
+    return sorted(
+        nodes,
+        key=lambda n: (n.is_usable, n.cost.estimate_waste(now_s, now_s, 0.0) if n.cost else 0.0, n.name),
+    )
+
+
+def make_reclaimable(ledger: Ledger, pilot: Pilot, nodes: list[Node]) -> None:
+    """`nodes` are urgent nodes of `pilot`."""
+    ledger.set_preferred_pilot(nodes, None)
+    apply_event(ledger, nodes, AssignRequest(None))
+    ledger.record_event("granted", pilot.owner, nodes, detail="no longer urgent")
+
+
+def apply_resize(ledger: Ledger, pilot: Pilot, resize: PilotResize) -> None:
+    """Urgent nodes above its new `nodes` become ordinary ones, which can be reclaimed."""
+    changes = _list_changes(resize)
+    spec = pilot.record.spec = replace(pilot.record.spec, **changes)
+    if (surplus_count := pilot.urgent_node_count - spec.nodes) > 0:
+        nodes = sort_by_waste(ledger, (n for n in pilot.nodes.values() if n.state.request))[:surplus_count]
+        make_reclaimable(ledger, pilot, nodes)
     pilot.next_offer_times_s.clear()
     pilot.declined_kinds.clear()
     for offer in list(pilot.offers.values()):
@@ -244,15 +328,20 @@ def fence_pilot_nodes(
 ) -> None:
     """If an urgent request or a failure takes the pilot below its `nodes`, it gets those nodes back first."""
     spec, remaining_count, needed_nodes = pilot.record.spec, pilot.regular_node_count, []
-    for node in nodes:
-        if node.state.loan is not None:
-            continue
-        if request := ledger.runs.get(node.demand_id or ""):
-            ledger.loss_meter.expect_loss(node.name, node.state.epoch, request)
-        is_involuntary = is_lost or (request is not None and request.record.urgent is not None)
-        if is_involuntary and node.drain is None and remaining_count <= spec.nodes:
-            needed_nodes.append(node)
-        remaining_count -= 1
+    service_end_s = ledger.now_s + ledger.timeouts.return_margin_s
+    if not is_lost and remaining_count > spec.node_limit:
+        exclude_from_credit(pilot, nodes[: remaining_count - spec.node_limit])
+    for group in split_nodes([node for node in nodes if node.state.loan is None], attrgetter("demand_id")):
+        if request := ledger.runs.get(group[0].demand_id or ""):
+            ledger.loss_meter.expect_losses(group, request)
+        if is_lost or (request is not None and request.record.urgent is not None):
+            surplus_count = max(0, remaining_count - spec.nodes)
+            needed_nodes += [
+                node
+                for node in group[surplus_count:]
+                if node.drain is None and node.maintenance_time_s > service_end_s
+            ]
+        remaining_count -= len(group)
     fence_nodes(ledger, nodes, kill_time_s, spec.signal_number)
     ledger.set_preferred_pilot(needed_nodes, pilot)
 
@@ -283,7 +372,7 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
     for cost in renew.costs:
         if node := pilot.nodes.get(cost.node):
             node.cost = cost
-            ledger.availability.mark_node_dirty(node)
+            ledger.availability.update_cost(node)
     if renew.costs and pilot.has_unknown_costs:
         pilot.has_unknown_costs = False
         ledger.request_plan()
@@ -298,6 +387,8 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
         # These figures are for display, so they are stored only with the record's next change.
         record.task_counts, record.wait_reason = renew.task_counts, renew.wait_reason
         record.killed_slot_s, record.completed_slot_s = renew.killed_slot_s, renew.completed_slot_s
+        record.reclaimed_slot_s = renew.killed_slot_s - renew.preempted_slot_s
+        credit_killed_tasks(ledger, pilot, renew.losses)
         record.worker_slot_s, record.killed_worker_count = renew.worker_slot_s, renew.killed_worker_count
     # A delayed renewal can be from before a restart of the pilot. An earlier term may have had its stop.
     stop_version = max(pilot.stop_version, (ledger.term, 0))
@@ -305,6 +396,8 @@ def apply_renewal(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
     if record.state == "stopping" and renew.is_settled and is_current:
         record.state = "ended"
         ledger.mark_pilot(pilot)
+    elif record.state == "running" and renew.has_succeeded and is_current:
+        stop_pilot(ledger, pilot, SUCCESS_REASON)
 
 
 def apply_release(ledger: Ledger, pilot: Pilot, release: Release) -> list[Node]:
@@ -315,7 +408,7 @@ def apply_release(ledger: Ledger, pilot: Pilot, release: Release) -> list[Node]:
         if (node := pilot.nodes.get(name)) and node.state.epoch == epoch
     ]
     if release.reason == "idle":  # The pilot repeats its release of a withheld node, or uses the node again.
-        nodes = select_releasable_nodes(ledger, pilot, nodes)
+        nodes = select_releasable_nodes(ledger, pilot, [node for node in nodes if not node.state.request])
     fence_pilot_nodes(ledger, pilot, nodes, ledger.now_s, is_lost=release.reason == "unreachable")
     if nodes and release.reason != "drained":
         ledger.record_event("released", pilot.owner, nodes, detail=release.reason)
@@ -349,12 +442,15 @@ def _build_grant(ledger: Ledger, pilot: Pilot, node: Node, state: Granted) -> No
         state.end_time_s,
         state.loan is not None,
     )
+    is_reachable, is_drained = node.quarantine is None, node.drain is not None
+    has_maintenance = bool(node.windows) and node.maintenance_time_s <= state.end_time_s
     if not isinstance(state, Reclaiming):
-        return NodeGrant(*grant, None, node.quarantine is None, node.drain is not None)
+        is_urgent = node.state.request is not None
+        return NodeGrant(*grant, None, is_reachable, is_drained, 0.0, is_urgent, has_maintenance)
     assignment = ledger.handoffs[state.cause].assignment
     needed_time_s = assignment.start_time_s if assignment else state.kill_time_s
     return NodeGrant(
-        *grant, state.kill_time_s, node.quarantine is None, node.drain is not None, needed_time_s
+        *grant, state.kill_time_s, is_reachable, is_drained, needed_time_s, False, has_maintenance
     )
 
 
@@ -385,4 +481,5 @@ def build_allocation(ledger: Ledger, pilot: Pilot, nodes: Iterable[Node]) -> All
         record.lease_timeouts,
         seal_id=pilot.seal.id if pilot.seal else 0,
         unobserved_period_s=(get_unobserved_time(ledger, pilot), ledger.now_s),
+        awaits_attachment=pilot.find_unanswered_request(ledger.now_s) is not None,
     )

@@ -24,7 +24,7 @@ MAX_PROBED_NODE_COUNT = 5000  # With more older reports, the probes would delay 
 
 def refuse_requests(ledger: Ledger, secured_counts: dict[str, int]) -> None:
     """Refuse each request once the nodes that it counts have answered, or the timeout has expired."""
-    probed_nodes, ledger.probed_nodes = ledger.probed_nodes, set()
+    probed_nodes, ledger.liveness.probed_nodes = ledger.liveness.probed_nodes, set()
     for owner, secured_count in secured_counts.items():
         run, demand = ledger.open_runs[owner], ledger.demands["urgent"][owner]
         nodes = _list_unconfirmed_nodes(ledger, run, demand) if secured_count else []
@@ -33,10 +33,10 @@ def refuse_requests(ledger: Ledger, secured_counts: dict[str, int]) -> None:
         has_time = probe_time_s < demand.refusal_time_s and ledger.now_s < end_time_s < demand.cutoff_time_s
         if nodes and has_time:
             for node in nodes if run.probe_time_s is None else ():
-                if node not in probed_nodes and node not in ledger.probed_nodes:
+                if node not in probed_nodes and node not in ledger.liveness.probed_nodes:
                     ledger.send("agent", node.name, Probe(nonce=ledger.now_s))
             run.probe_time_s = probe_time_s
-            ledger.probed_nodes.update(nodes)
+            ledger.liveness.probed_nodes.update(nodes)
             ledger.timers.set(
                 f"refusal/{owner}", end_time_s, lambda: ledger.request_plan(due_scope=Scope.URGENT)
             )
@@ -52,7 +52,7 @@ def _list_unconfirmed_nodes(ledger: Ledger, run: Run, demand: Demand) -> list[No
     """Return the nodes that `demand` could take now, and whose latest report is too old to count them."""
     min_time_s, kinds = run.demand_time_s - MAX_REPORT_AGE_S, ledger.availability.kinds
     old_nodes = itertools.takewhile(
-        lambda n: n.last_report_time_s < min_time_s, ledger.reporting_nodes.values()
+        lambda n: n.last_report_time_s < min_time_s, ledger.liveness.reporting_nodes.values()
     )
     nodes = list(itertools.islice(old_nodes, MAX_PROBED_NODE_COUNT + 1))
     return [
@@ -87,12 +87,16 @@ def refuse_request(ledger: Ledger, run: Run, secured_count: int, silent_count: i
         reason = f"the deadline of {urgent.spec.deadline_s:g} s {cause}"
     elif ledger.now_s >= ledger.get_start_by_time(run):
         reason = f"the deadline of {urgent.spec.deadline_s:g} s passed before the commit"
+    elif demand.is_held and run.pilot and ledger.now_s >= demand.cutoff_time_s:
+        reason = f"no service host has started a process for {run.pilot.owner}; check `nodelease status`"
     elif demand.is_held and ledger.now_s >= demand.cutoff_time_s:
         reason = (
             "the batch script was not submitted in time; check `nodelease slurm run` and the batch system"
         )
     else:
         reason = explain_shortage(ledger, demand, secured_count, "can be had by the deadline")
+        if run.pilot and (held_count := run.kept_node_count):
+            reason = f"beyond the {held_count} nodes of {run.pilot.owner}, {reason}"
         reason += f"; {silent_count} do not answer" if silent_count else ""
         if (check := run.program_check) and (error_count := len(check.errors.keys() | check.hung_nodes)):
             reason += f"; {error_count} cannot start the command: {check.describe_error()}"
@@ -111,10 +115,14 @@ def estimate_request(ledger: Ledger, run: Run) -> UrgentEstimate:
             count = schedule.count_obtainable_nodes(demand)
         reason = explain_shortage(ledger, demand, count, "are certain by the deadline")
         return UrgentEstimate(False, count, 0.0, 0.0, {}, reason)
-    victims = (node for node, time_s in assignment.kill_times_s.items() if time_s != NO_KILL)
+    victims = [node for node, time_s in assignment.kill_times_s.items() if time_s != NO_KILL]
+    jobs = {ledger.preemptible_jobs.get(node.owner or "") for node in victims}
+    job_ids = sorted(job.record.spec.id for job in jobs if job)
     counts = Counter(pilot.name for node in victims if (pilot := ledger.get_pilot_of(node)))
     delay_s = max(assignment.ready_time_s, assignment.start_time_s) - ledger.now_s
-    return UrgentEstimate(True, assignment.node_count, delay_s, assignment.waste_slot_s, dict(counts), None)
+    return UrgentEstimate(
+        True, assignment.node_count, delay_s, assignment.waste_slot_s, dict(counts), None, job_ids
+    )
 
 
 def explain_shortage(ledger: Ledger, demand: Demand, secured_count: int, predicate: str) -> str:
@@ -139,13 +147,14 @@ def explain_shortage(ledger: Ledger, demand: Demand, secured_count: int, predica
 
     counts: Counter[str] = Counter()
     for group, nodes in groups["firm"].items():
-        owner = group.owner or ""
+        if (owner := group.owner or "") in ledger.preemptible_jobs or owner == demand.id:
+            continue
         counts[f"{owner} has {{}} on loan" if owner.startswith("pilot:") else f"{owner} holds {{}}"] += (
             count_nodes(nodes)
         )
     for pilot in ledger.running_pilots.values():
         count = count_nodes(ledger.availability.get_reclaimable_nodes(pilot.owner))
-        counts[f"{pilot.owner} keeps {{}} as its minimum"] = min(count, pilot.record.spec.min_nodes)
+        counts[f"{pilot.owner} keeps {{}} as its minimum"] = min(count, pilot.min_reclaimable_count)
     start_time_s = max(demand.start_time_s, ledger.now_s)
     end_time_s = min(demand.cutoff_time_s, start_time_s) + demand.duration_s
     for other in (*ledger.demands["reservation"].values(), *ledger.demands["urgent"].values()):
@@ -157,6 +166,10 @@ def explain_shortage(ledger: Ledger, demand: Demand, secured_count: int, predica
         is_booked = other.kind == "reservation" or other.id in ledger.handoffs
         if is_booked and not is_own and other.start_time_s < end_time_s and start_time_s < other.end_time_s:
             counts[f"{other.id} has booked {{}}"] = other.node_count
+    for kind, members in ledger.availability.all_nodes.by_kind.items() if ledger.maintenance else ():
+        windows = (w for w in kind.windows if w.start_time_s <= end_time_s and start_time_s < w.end_time_s)
+        if is_suitable(kind) and (window := next(windows, None)):
+            counts[f"maintenance window {window.name} needs {{}}"] += len(members)
     parts = [template.format(count) for template, count in (+counts).most_common(MAX_NAMED_OWNER_COUNT)]
     if len(+counts) > len(parts):
         other_count = sum(count for _, count in counts.most_common()[len(parts) :])

@@ -97,8 +97,11 @@ def describe_summary(ledger: Ledger, summary: RunSummary) -> str:
     )
 
 
-def archive_run(ledger: Ledger, run: Run) -> None:
-    """Add `run`, whose record is final, to the history. It keeps no environment, and a bounded argv."""
+def archive_run(ledger: Ledger, run: Run) -> Run | None:
+    """Add `run`, whose record is final, to the history. It keeps no environment, and a bounded argv.
+
+    Return the run that leaves the history for it, if any.
+    """
     record = run.record
     record.content_digest, record.secret = _get_content_digest(record), b""
     command = Command(truncate_argv(record.spec.command.argv), record.spec.command.working_directory)
@@ -112,10 +115,12 @@ def archive_run(ledger: Ledger, run: Run) -> None:
         del ledger.runs[oldest.owner], ledger.owners[oldest.owner]
         ledger.delete(oldest.record)
         _add_summary(ledger, oldest.record)
+        return oldest
+    return None
 
 
-def truncate_argv(argv: tuple[str, ...]) -> tuple[str, ...]:
-    remaining_length = MAX_ENDED_ARGV_LENGTH
+def truncate_argv(argv: tuple[str, ...], max_length: int = MAX_ENDED_ARGV_LENGTH) -> tuple[str, ...]:
+    remaining_length = max_length
     for index, argument in enumerate(argv):
         if len(argument) > remaining_length:
             return (*argv[:index], argument[: max(0, remaining_length)] + "[truncated]")

@@ -12,10 +12,14 @@ from nodelease.protocol.launch import list_peer_indices
 from nodelease.protocol.node import Grant, RankCommand
 from nodelease.protocol.packed_lists import pack_host_list
 from nodelease.protocol.resources import OPEN_RANK_STATES, RankState
+from nodelease.scheduler.accounting.budgets import require_budget
 from nodelease.scheduler.agents.messages import SetTerms
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
+from nodelease.scheduler.owners.dependencies import recover_dependencies
+from nodelease.scheduler.owners.launch_commands import build_launch_command
 from nodelease.scheduler.owners.limits import check_extension
+from nodelease.scheduler.owners.log_syncs import await_logs
 from nodelease.scheduler.owners.supervision import (
     get_last_start_time,
     has_present_terms,
@@ -32,15 +36,18 @@ MAX_NAMED_NODE_COUNT = 20  # In an error message.
 def recover_runs(ledger: Ledger) -> None:
     for run in ledger.runs.values():
         record = run.record
+        if record.syncing_ranks:
+            await_logs(ledger, run, record.syncing_ranks)
         if record.state in ("queued", "starting", "running"):
             ledger.open_runs[run.owner] = run
         if record.state == "queued":
-            ledger.waiting[run.owner] = run
+            ledger.waiting |= {} if record.is_blocked else {run.owner: run}
         elif not set(OPEN_RANK_STATES).isdisjoint(record.rank_states):
             _track_ranks(ledger, run)
         elif run.owner not in ledger.open_runs:
             ledger.ended_runs.append(run)
     ledger.ended_runs = deque(sorted(ledger.ended_runs, key=lambda run: run.record.end_time_s or 0.0))
+    recover_dependencies(ledger)
 
 
 def start_run(ledger: Ledger, run: Run, nodes: list[Node], epoch: int) -> None:
@@ -82,6 +89,8 @@ def _track_ranks(ledger: Ledger, run: Run) -> None:
         else:
             run.stopping_ranks[name], ledger.stopping_runs[name] = index, run
     run.starting_rank_count = record.rank_states.count("starting") if run.ranks else 0
+    if record.spec.is_preemptible and run.ranks:
+        ledger.preemptible_jobs[run.owner] = run
     run.node_list = pack_host_list(format_ordered_host_list(record.nodes))
     supervise_run(ledger, run)
 
@@ -138,7 +147,7 @@ def add_run_terms(ledger: Ledger, run: Run, nodes: list[Node], terms: SetTerms[s
     output_prefix, terms.output_suffix = _split_output_path(ledger, run, record.restart_count)
     grant.notice_s, grant.signal_number = spec.notice_s, spec.signal_number
     grant.rank_command = RankCommand(
-        spec.command,
+        build_launch_command(run),
         get_last_start_time(ledger, run),
         output_prefix,
         node_count=node_count,
@@ -162,7 +171,9 @@ def extend_run(ledger: Ledger, run: Run, walltime_s: float) -> None:
 
 def _raise_walltime(ledger: Ledger, run: Run, walltime_s: float) -> None:
     record = run.record
-    if record.state != "running" or record.start_time_s is None or run.stopping_ranks:
+    if run.pilot:
+        raise ConflictError(f"{run.owner} ends with {run.pilot.owner}, whose walltime cannot be extended")
+    if record.state != "running" or record.start_time_s is None or (run.stopping_ranks and not run.ranks):
         state = "stopping" if record.state == "running" else record.state
         raise ConflictError(f"{run.owner} is {state}; only a running command can be extended")
     if not run.starting_rank_count and ledger.now_s >= (record.end_time_s or 0.0):
@@ -183,7 +194,14 @@ def _raise_walltime(ledger: Ledger, run: Run, walltime_s: float) -> None:
         raise ConflictError(
             f"$walltime_s cannot be granted: holder jobs of {run.owner} end before it", walltime_s=walltime_s
         )
+    if node := next((node for node in run.nodes.values() if node.maintenance_time_s < end_time_s), None):
+        raise ConflictError(
+            f"$walltime_s cannot be granted: it ends {end_time_s - node.maintenance_time_s:.0f} s too late "
+            f"for maintenance window {node.windows[0].name} of {node.name}",
+            walltime_s=walltime_s,
+        )
     check_extension(ledger, run, walltime_s, end_time_s)
+    require_budget(ledger, record.account)
     record.spec = msgspec.structs.replace(record.spec, walltime_s=walltime_s)
     move_end_time(ledger, run, end_time_s, f"{walltime_s=}")
 

@@ -39,7 +39,11 @@ def get_last_start_time(ledger: Ledger, run: Run) -> float:
     if ledger.is_deadline_unknown(run):
         return -math.inf
     first_send_time_s = max(run.record.start_time_s or 0.0, ledger.elected_time_s)
-    return min(ledger.get_start_by_time(run), first_send_time_s + ledger.timeouts.outage_limit_s)
+    time_s = min(ledger.get_start_by_time(run), first_send_time_s + ledger.timeouts.outage_limit_s)
+    if ledger.maintenance:  # An agent gives a late command its whole walltime.
+        end_time_s = min((node.maintenance_time_s for node in run.nodes.values()), default=math.inf)
+        time_s = min(time_s, end_time_s + ledger.timeouts.return_margin_s / 2 - run.record.spec.walltime_s)
+    return time_s
 
 
 def move_end_time(ledger: Ledger, run: Run, end_time_s: float, detail: str) -> None:
@@ -79,6 +83,8 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
         _confirm_extension(ledger, run, node)
     _record_errors(ledger, run, node, index, report)
     record.is_world |= report.is_world
+    if record.spec.mpi == "required" and not record.is_world:
+        _record_separate_world(ledger, run, index, report)
     if report.exit_code is not None:
         record.exit_codes[index] = report.exit_code
         end_rank(ledger, run, node, "exited")
@@ -92,6 +98,18 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
         end_rank(ledger, run, node, "not_started")
     elif _must_stop(ledger, run):
         _advance_run(ledger, run)
+
+
+def _record_separate_world(ledger: Ledger, run: Run, index: int, report: NodeReport) -> None:
+    """Only its exit proves that a rank never joins. Once any has joined, the world checks the others."""
+    record = run.record
+    exit_code = report.pending_exit.exit_code if report.pending_exit else report.exit_code
+    if exit_code == 0 and len(record.nodes) * record.spec.ranks_per_node > 1:
+        description = (
+            f"the command on {record.nodes[index]} has exited without joining the required MPI world; "
+            "it is no MPI program, or each rank ran alone for lack of the PMI_ and PMIX_ variables"
+        )
+        _record_failure(ledger, run, RankFailure(ledger.now_s, description))
 
 
 def _apply_start_delay(ledger: Ledger, run: Run, start_delay_s: float) -> None:
@@ -136,7 +154,7 @@ def _record_errors(ledger: Ledger, run: Run, node: Node, index: int, report: Nod
     if report.kill_reason:
         run.record.kill_reasons.setdefault(report.kill_reason, set()).add(index)
     run.record.is_interrupted |= report.is_interrupted
-    if description := report.failure[:MAX_FAILURE_LENGTH]:
+    if (description := report.failure[:MAX_FAILURE_LENGTH]) and index not in run.record.released_ranks:
         _record_failure(
             ledger, run, RankFailure(ledger.now_s, description, None, _get_agent_time(ledger, node))
         )
@@ -145,6 +163,8 @@ def _record_errors(ledger: Ledger, run: Run, node: Node, index: int, report: Nod
 def _record_log_size(run: Run, index: int, report: NodeReport) -> None:
     if report.log_bytes is not None and report.command_epoch == run.record.epoch:
         run.record.log_sizes_bytes[index] = report.log_bytes
+        if report.usage is not None:
+            run.record.usages[index] = report.usage
 
 
 def apply_stop_report(ledger: Ledger, node: Node, report: NodeReport, heard_time_s: float) -> None:
@@ -242,7 +262,9 @@ def _close_rank(
     if state == "lost" and record.spec.notice_s and record.spec.signal_target != "main":
         # The node can no longer report that the warning has reached a step there.
         record.is_interrupted |= ledger.now_s >= (record.end_time_s or 0.0) - record.spec.notice_s
-    if record.spec.is_once and record.rank_states[0] == "exited" and record.exit_codes[0] == 0:
+    if index in record.released_ranks:
+        ledger.outbox.topics[run.owner] = None  # The call that has released it waits for its end.
+    elif record.spec.is_once and record.rank_states[0] == "exited" and record.exit_codes[0] == 0:
         record.first_failure = None  # The other nodes run no command, in whichever order they report.
     elif state != "killed" and record.exit_codes[index] != 0:
         description, first = describe_rank_end(record, index, state), record.first_failure
@@ -295,7 +317,8 @@ def _get_heard_time(ledger: Ledger, name: str) -> float:
 
 
 def _is_coupled(run: Run) -> bool:
-    return run.record.is_world or run.record.spec.kill_on_failure or run.record.spec.is_once
+    spec = run.record.spec
+    return run.record.is_world or spec.kill_on_failure or spec.is_once or spec.mpi == "required"
 
 
 def _must_stop(ledger: Ledger, run: Run) -> bool:
@@ -320,7 +343,7 @@ def _advance_run(ledger: Ledger, run: Run) -> None:
         ledger.save(record)  # With the report that frees the node, which a new leader may not get again.
     elif not run.ranks:
         finish_run(ledger, run)
-    elif (key := f"return/{run.owner}") not in ledger.timers:
+    if run.ranks and (key := f"return/{run.owner}") not in ledger.timers:
         ledger.timers.set(key, ledger.now_s + RETURN_DELAY_S, lambda: _return_finished_nodes(ledger, run))
 
 
@@ -359,7 +382,7 @@ def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
     silent_names = [name for name, s in since_times_s.items() if s + timeouts.node_timeout_s <= now_s]
     are_all_silent = len(silent_names) == len(since_times_s)
     lost_times_s = {name: since_s + timeouts.node_timeout_s for name, since_s in since_times_s.items()}
-    is_supervised = _is_coupled(run) or run.record.restart_count < run.record.spec.restarts
+    is_supervised = _is_coupled(run) or run.record.may_restart
     if run.ranks and silent_names:
         timeout_s = timeouts.outage_limit_s if are_all_silent or is_supervised else math.inf
         if is_supervised and not _is_outage(ledger):
@@ -367,7 +390,7 @@ def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
         elif are_all_silent and not _is_outage(ledger):
             timeout_s = min(timeout_s, timeouts.node_lease_s)  # Only they delay the run's result.
         last_heard_s = max(since_times_s.values())
-        for name in silent_names:
+        for name in filter(run.ranks.__contains__, silent_names):
             since_s = since_times_s[name] if is_supervised else last_heard_s
             lost_times_s[name] = since_s + timeout_s
     lost_names = sorted(
@@ -378,9 +401,7 @@ def _end_silent_ranks(ledger: Ledger, run: Run) -> None:
     if lost_nodes := [ledger.nodes[name] for name in lost_names if name in run.ranks]:
         # No outage kills a command: unless the run depends on the node, the node returns when its command or
         # the walltime ends.
-        is_killed = is_supervised and (
-            run.record.restart_count < run.record.spec.restarts or not _is_outage(ledger)
-        )
+        is_killed = is_supervised and (run.record.may_restart or not _is_outage(ledger))
         for node in lost_nodes:
             fence_nodes(ledger, [node], now_s if is_killed else node.end_time_s, has_notice=False)
             if not is_killed:
@@ -401,14 +422,14 @@ def _is_outage(ledger: Ledger) -> bool:
     The cause is then more likely the leader's network than the nodes, and no command is killed for it.
     """
     now_s, timeouts = ledger.now_s, ledger.timeouts
-    if now_s >= ledger.outage_check_time_s + OUTAGE_CHECK_INTERVAL_S:
-        ledger.outage_check_time_s = now_s
+    if now_s >= ledger.liveness.outage_check_time_s + OUTAGE_CHECK_INTERVAL_S:
+        ledger.liveness.outage_check_time_s = now_s
         # Nodes that were cut off together have sent their last reports within one heartbeat interval.
         live_since_s = now_s - timeouts.node_timeout_s + timeouts.heartbeat_interval_s
         times_s = [_get_silence_start(ledger, name) for name in ledger.nodes]
         live_count = sum(time_s > live_since_s for time_s in times_s)
         silent_count = sum(now_s - timeouts.outage_limit_s < time_s <= live_since_s for time_s in times_s)
         if silent_count > live_count:
-            ledger.outage_time_s = now_s
+            ledger.liveness.outage_time_s = now_s
     # An outage is checked again within `node_timeout_s`, and a node then has that time to report.
-    return now_s < ledger.outage_time_s + 2 * timeouts.node_timeout_s
+    return now_s < ledger.liveness.outage_time_s + 2 * timeouts.node_timeout_s

@@ -18,6 +18,7 @@ def check_invariants(ledger: Ledger) -> None:
         if (
             type(state) is Owned
             and state.loan is None
+            and state.request is None
             and node.demand_id is None
             and node.offer is None
             and node.name in ledger.owners[state.owner].nodes
@@ -30,7 +31,8 @@ def check_invariants(ledger: Ledger) -> None:
             history = ledger.list_transitions(node)
             raise InvariantError(f"node {node.name!r} in {node.state} {violation}, after {history=}")
     for owner in ledger.owners.values():
-        if names := [node.name for node in owner.nodes.values() if node.state.owner != owner.owner]:
+        name = owner.owner
+        if names := [n.name for n in owner.nodes.values() if n.state.owner != name != n.state.request]:
             raise InvariantError(f"{owner.owner} lists the nodes {names}, which it does not own")
     for pilot in ledger.pilots.values():
         if names := [node.name for node in pilot.loaned_nodes.values() if node.state.loan is None]:
@@ -68,6 +70,10 @@ def _find_violation(ledger: Ledger, node: Node) -> str | None:
             return f"belongs to an owner that is {owner.record.state}, or that does not list it"
         if isinstance(owner, Pilot) and (node.name in owner.loaned_nodes) != (state.loan is not None):
             return "is missing from its pilot's loans, or is listed without being one"
+    if state.request is not None:
+        run = ledger.open_runs.get(state.request)
+        if run is None or node.name not in run.nodes or run.pilot is not ledger.get_pilot_of(node):
+            return "is firm for a request that has ended, or that does not list it"
     if node.offer is not None and not (node.is_usable and (node.is_clean or node.offer.kind == "extension")):
         return f"is offered as {node.offer.kind!r}"
     return None

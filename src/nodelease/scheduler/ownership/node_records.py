@@ -26,6 +26,7 @@ def build_record(node: Node) -> NodeRecord:
     record.demand_id, record.preferred_pilot = node.demand_id, node.preferred_pilot
     if isinstance(state, Granted):
         record.owner, record.boot_id, record.end_time_s = state.owner, node.granted_boot_id, state.end_time_s
+        record.request = state.request
         if state.loan is not None:
             record.loan_id, record.loan_clock_id = state.loan.id, state.loan.clock_id
         if isinstance(state, Reclaiming):
@@ -56,14 +57,14 @@ def load_node(record: NodeRecord) -> Node:
     else:
         loan = None if record.loan_id is None else Loan(record.loan_id, record.loan_clock_id)
         grant = (record.epoch, record.version, record.owner, record.end_time_s, loan)
-        state = Owned(*grant)
+        state = Owned(*grant, record.request)
         if record.reclaim_time_s is not None:
             demand_id = demand_id or UNKNOWN_CAUSE
             state = Reclaiming(*grant, demand_id, record.reclaim_time_s)
     node = Node(record.name, record.description, state, record.boot_id, drain=_load_drain(record))
     node.demand_id, node.preferred_pilot = demand_id, record.preferred_pilot
     node.has_open_notice = record.has_open_notice
-    if isinstance(state, Granted) and state.owner.startswith("pilot:"):
+    if isinstance(state, Granted) and state.owner.startswith("pilot:") and not (state.loan or state.request):
         node.preferred_pilot = None  # Release 0.3.1 set it at the reclaim, not at the fence.
     return node
 

@@ -3,10 +3,12 @@
 Owned(A, e) <-> Reclaiming(cause) -> Fenced(e') <-> Clean -> Owned(B, e'')
 """
 
+import functools
 import math
 from typing import ClassVar, Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 
 class Loan(Struct, frozen=True):
@@ -23,7 +25,7 @@ class Granted(Struct, frozen=True, gc=False):
 
 
 class Owned(Granted, frozen=True):
-    pass
+    request: str | None = None  # The urgent request under which a pilot holds the node, which is then firm.
 
 
 class Reclaiming(Granted, frozen=True):
@@ -31,6 +33,7 @@ class Reclaiming(Granted, frozen=True):
 
     cause: str  # The id of the demand that needs the node.
     kill_time_s: float
+    request: ClassVar[None] = None
 
 
 class Revoked(Struct, frozen=True, gc=False):
@@ -42,6 +45,7 @@ class Revoked(Struct, frozen=True, gc=False):
     owner: ClassVar[None] = None
     end_time_s: ClassVar[float] = -math.inf
     loan: ClassVar[None] = None
+    request: ClassVar[None] = None
 
 
 class Fenced(Revoked, frozen=True):
@@ -53,6 +57,12 @@ class Clean(Revoked, frozen=True):
 
 
 OwnershipState = Owned | Reclaiming | Fenced | Clean
+
+
+@functools.lru_cache(maxsize=16_384)
+def strip_epoch(state: OwnershipState) -> OwnershipState:
+    """Return what a plan reads of `state`. A pilot's nodes have the epochs of many grants."""
+    return replace(state, epoch=0, version=0)
 
 
 class Quarantine(Struct, frozen=True):

@@ -1,6 +1,7 @@
 """The only writer of `Node.state`: one table from a state and an event to the next state."""
 
-from collections.abc import Callable
+import itertools
+from collections.abc import Callable, Iterator
 from operator import attrgetter
 from typing import Any
 
@@ -44,6 +45,18 @@ class AmendGrant(Event, frozen=True):
     loan: Loan | None
 
 
+class AssignRequest(Event, frozen=True):
+    """Sets `Owned.request`, which the agent does not know."""
+
+    request: str | None
+
+
+class MoveGrantEnd(Event, frozen=True):
+    """The same for a maintenance window, which can also shorten the grant of a pilot's own node."""
+
+    end_time_s: float
+
+
 class ReclaimNode(Event, frozen=True):
     cause: str
     kill_time_s: float
@@ -85,8 +98,19 @@ def _amend_grant(state: Owned | Reclaiming, event: AmendGrant) -> OwnershipState
     return replace(state, version=state.version + 1, end_time_s=event.end_time_s, loan=event.loan)
 
 
-def _start_reclaim(state: Granted, event: ReclaimNode) -> OwnershipState | None:
-    if state.loan is not None or not state.owner.startswith("pilot:"):
+def _move_grant_end(state: Owned | Reclaiming, event: MoveGrantEnd) -> OwnershipState | None:
+    if state.loan is not None or state.request is not None or not state.owner.startswith("pilot:"):
+        return None
+    return replace(state, version=state.version + 1, end_time_s=event.end_time_s)
+
+
+def _assign_request(state: Owned, event: AssignRequest) -> OwnershipState | None:
+    is_regular = state.loan is None and state.owner.startswith("pilot:")
+    return replace(state, request=event.request) if is_regular else None
+
+
+def _start_reclaim(state: Owned | Reclaiming, event: ReclaimNode) -> OwnershipState | None:
+    if state.loan is not None or state.request is not None or not state.owner.startswith("pilot:"):
         return None
     grant = (state.epoch, state.version, state.owner, state.end_time_s, None)
     return Reclaiming(*grant, event.cause, event.kill_time_s)
@@ -113,9 +137,12 @@ def _discard_proof(state: Clean, _: DiscardProof) -> OwnershipState:
 # A missing row, or a function that returns None, is an invalid transition.
 TRANSITIONS: dict[tuple[type, type], Callable[[Any, Any], OwnershipState | None]] = {
     (Owned, AmendGrant): _amend_grant,
+    (Owned, AssignRequest): _assign_request,
+    (Owned, MoveGrantEnd): _move_grant_end,
     (Owned, ReclaimNode): _start_reclaim,
     (Owned, FenceNode): _start_epoch,
     (Reclaiming, AmendGrant): _amend_grant,
+    (Reclaiming, MoveGrantEnd): _move_grant_end,
     (Reclaiming, ReclaimNode): _start_reclaim,
     (Reclaiming, WithdrawReclaim): _withdraw_reclaim,
     (Reclaiming, FenceNode): _start_epoch,
@@ -130,8 +157,11 @@ TRANSITIONS: dict[tuple[type, type], Callable[[Any, Any], OwnershipState | None]
 
 
 _get_state = attrgetter("state")
-_get_leave_time = attrgetter("leave_time_s")
-_get_fence_inputs = attrgetter("state", "drain", "leave_time_s")
+_get_epoch = attrgetter("state.epoch")
+_get_demand_id = attrgetter("demand_id")
+_get_end_limits = attrgetter("leave_time_s", "windows")
+_get_state_and_limits = attrgetter("state", "leave_time_s", "windows")
+_get_fence_inputs = attrgetter("state.owner", "state.end_time_s", "state.loan", "state.request", "drain")
 
 
 def apply_event(ledger: Ledger, nodes: list[Node], event: Event) -> None:
@@ -141,13 +171,13 @@ def apply_event(ledger: Ledger, nodes: list[Node], event: Event) -> None:
 
 
 def _change_state(ledger: Ledger, nodes: list[Node], event: Event) -> None:
-    """`nodes` have equal states."""
-    previous = nodes[0].state
-    transition = TRANSITIONS.get((type(previous), type(event)))
-    state = transition(previous, event) if transition else None
-    if state is None:
-        history = ledger.list_transitions(nodes[0])
-        raise InvalidTransitionError(f"node {nodes[0].name!r} in {previous} got {event}, after {history=}")
+    """`nodes` have equal states. For an event that starts an epoch, equal `_get_fence_inputs` suffice."""
+    for previous, members in itertools.groupby(nodes, _get_state):
+        transition = TRANSITIONS.get((type(previous), type(event)))
+        if (state := transition(previous, event) if transition else None) is None:
+            history = ledger.list_transitions(node := next(members))
+            raise InvalidTransitionError(f"node {node.name!r} in {previous} got {event}, after {history=}")
+    assert state is not None
     ledger.transition_log.append((ledger.now_s, event, nodes[:MAX_LOGGED_NODE_COUNT]))
     for node in nodes:
         node.state = state
@@ -162,16 +192,19 @@ def _change_state(ledger: Ledger, nodes: list[Node], event: Event) -> None:
             _remove_from_owner(ledger, nodes, previous)
         if isinstance(state, Granted):
             owned_nodes = ledger.owners[state.owner].nodes
+            ledger.accounting.changed_owners[state.owner] = None
             for node in nodes:
                 owned_nodes[node.name], node.granted_boot_id = node, node.boot_id or ""
+    if state.request != previous.request:
+        ledger.move_urgent_nodes(nodes, previous.request, state.request)
     ledger.mark_nodes_dirty(nodes)
     if isinstance(state, Granted) and state.loan is not None:
-        for node in nodes:
-            track_loan(ledger, node, state)
+        track_loans(ledger, nodes, state)
 
 
 def _remove_from_owner(ledger: Ledger, nodes: list[Node], grant: Granted) -> None:
     owner, revoked_nodes = ledger.owners[grant.owner], ledger.outbox.revoked_nodes
+    ledger.accounting.changed_owners[grant.owner] = None
     for node in nodes:
         del owner.nodes[node.name]
         node.cost, revoked_nodes[node.name] = None, grant.owner
@@ -181,15 +214,17 @@ def _remove_from_owner(ledger: Ledger, nodes: list[Node], grant: Granted) -> Non
         ledger.mark_removed_grants(owner, nodes)
         for node in nodes if grant.loan is not None else ():
             del owner.loaned_nodes[node.name]
-            ledger.timers.cancel(f"loan/{node.name}")
 
 
-def track_loan(ledger: Ledger, node: Node, grant: Granted) -> None:
-    """Schedule the loan's return. Every other ownership ends with its owner, or by a reclaim."""
-    if pilot := ledger.get_pilot_of(node):
-        pilot.loaned_nodes[node.name] = node
+def track_loans(ledger: Ledger, nodes: list[Node], grant: Granted) -> None:
+    """Schedule the loans' return. Every other ownership ends with its owner, or by a reclaim."""
+    if pilot := ledger.get_pilot_of(nodes[0]):
+        pilot.loaned_nodes |= {node.name: node for node in nodes}
+        state = nodes[0].state  # Each change of it has a timer of its own.
         ledger.timers.set(
-            f"loan/{node.name}", grant.end_time_s, lambda: fence_nodes(ledger, [node], ledger.now_s)
+            f"loans/{nodes[0].name}/{grant.epoch}/{grant.version}",
+            grant.end_time_s,
+            lambda: fence_nodes(ledger, [node for node in nodes if node.state == state], ledger.now_s),
         )
 
 
@@ -200,17 +235,18 @@ def grant_nodes(
     epoch: int,
     end_time_s: float,
     loan_id: str | None = None,
+    request: str | None = None,
 ) -> None:
     loan = None if loan_id is None else Loan(loan_id, ledger.clock_id)
     if ledger.notice_proof_times_s and any(node.has_open_notice for node in nodes):
         record_notice_ends(ledger)
-    for group in split_nodes(nodes, _get_leave_time):
-        apply_event(
+    for group in split_nodes(nodes, _get_end_limits):
+        _change_state(
             ledger,
             group,
-            GrantNode(Owned(epoch, 0, owner.owner, min(end_time_s, group[0].leave_time_s), loan)),
+            GrantNode(Owned(epoch, 0, owner.owner, min(end_time_s, group[0].end_limit_s), loan, request)),
         )
-    if isinstance(owner, Pilot) or owner.record.urgent is None:
+    if request is None and (isinstance(owner, Pilot) or owner.record.urgent is None):
         ledger.set_preferred_pilot(nodes, None)
 
 
@@ -238,7 +274,7 @@ def fence_nodes(
     has_notice: bool = True,
 ) -> None:
     """End the nodes' ownership. Their processes get SIGKILL at `kill_time_s`, and `signal_number` now."""
-    for group in split_nodes(nodes, _get_fence_inputs):
+    for group in _split_fenced_nodes(nodes):
         first_node, previous = group[0], group[0].state
         time_s = min(kill_time_s, previous.end_time_s) if previous.owner else kill_time_s
         if (drain := first_node.drain) is not None and ledger.get_reclaimable_pilot(first_node):
@@ -248,20 +284,28 @@ def fence_nodes(
                 node.drain = drain
         time_s = max(time_s, ledger.now_s)
         signal_time_s = ledger.now_s if has_notice else time_s
-        state = Fenced(ledger.get_fence_epoch(previous.epoch), 0, signal_time_s, time_s, signal_number)
+        state = Fenced(
+            ledger.get_fence_epoch(max(map(_get_epoch, group))), 0, signal_time_s, time_s, signal_number
+        )
         _change_state(ledger, group, FenceNode(state))
         for node in group if previous.owner and time_s > signal_time_s else ():
             open_notice(ledger, node)
-    for node in nodes:
-        if node.demand_id is not None:
-            ledger.handoffs[node.demand_id].await_report(node, ledger.step, ledger.now_s)
+    for group in split_nodes(nodes, _get_demand_id):
+        if group[0].demand_id is not None:
+            ledger.handoffs[group[0].demand_id].await_reports(group, ledger.step, ledger.now_s)
+
+
+def _split_fenced_nodes(nodes: list[Node]) -> Iterator[list[Node]]:
+    """Yield the sequences that get one `Fenced` state. The kill time of a drain depends on more inputs."""
+    for group in split_nodes(nodes, _get_fence_inputs):
+        yield from [group] if group[0].drain is None else split_nodes(group, _get_state_and_limits)
 
 
 def resend_terms(ledger: Ledger, nodes: list[Node], end_time_s: float = 0.0) -> None:
     """Send the grant or the revocation of the current epoch again. `end_time_s` can extend a grant."""
-    for group in split_nodes(nodes, _get_fence_inputs):
+    for group in split_nodes(nodes, _get_state_and_limits):
         if isinstance(state := group[0].state, Revoked):
             _change_state(ledger, group, AmendRevocation(state.kill_time_s))
         else:
-            time_s = max(state.end_time_s, min(end_time_s, group[0].leave_time_s))
+            time_s = max(state.end_time_s, min(end_time_s, group[0].end_limit_s))
             _change_state(ledger, group, AmendGrant(time_s, state.loan))

@@ -10,7 +10,7 @@ import itertools
 import math
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.planning.bookings import Booking, distribute_nodes
@@ -233,8 +233,27 @@ class UrgentSchedule:
         pools: list[Pool] | None = None,
     ) -> Booking | None:
         """Return the earliest booking on `pools`, by default all usable ones that suit `demand`."""
+        pools = pools or self.timeline.list_pools(demand, self.get_first_start_time(demand))
+        return self._try_sparing_jobs(
+            functools.partial(self._find_earliest_booking, demand, node_count, present_counts, pools)
+        )
+
+    def _try_sparing_jobs(self, find_booking: Callable[[], Booking | None]) -> Booking | None:
+        """To spare the preemptible jobs, a request waits for running work as long as it would for a grace."""
+        timeline, shift_count = self.timeline, self.timeline.shift_count
+        if not timeline.preemptible_counts:
+            return find_booking()
+        with timeline.spare_jobs():
+            booking = find_booking()
+        if booking and booking.start_time_s <= max(booking.demand.last_kill_time_s, self._now_s):
+            return booking
+        timeline.undo_shifts(shift_count)
+        return find_booking()
+
+    def _find_earliest_booking(
+        self, demand: Demand, node_count: int, present_counts: Mapping[Pool, int], pools: list[Pool]
+    ) -> Booking | None:
         timeline = self.timeline
-        pools = pools or timeline.list_pools(demand, self.get_first_start_time(demand))
         with self.lift_reservations(demand):
             for start_time_s in self._iterate_start_times(demand, node_count, pools):
                 end_time_s = self._get_end_time(demand, start_time_s)
@@ -266,11 +285,10 @@ class UrgentSchedule:
         booking = self.find_booking(demand, node_count, present_counts)
         if rank_booking(booking) > (False, first_time_s) and self._search_budget > 0:
             all_pools = timeline.list_pools(demand, first_time_s)
+            limit_time_s = booking.start_time_s if booking else math.inf
+            fit_request = functools.partial(self._fit_request, demand, node_count, limit_time_s)
             for pools in timeline.list_alternatives(demand, all_pools, node_count):
-                for make_room in (
-                    timeline.make_room,
-                    functools.partial(self._fit_request, demand, node_count),
-                ):
+                for make_room in (timeline.make_room, fit_request):
                     shift_count = timeline.shift_count
                     if make_room(pools):
                         other = self.find_booking(demand, node_count, present_counts, pools)
@@ -279,14 +297,22 @@ class UrgentSchedule:
                     timeline.undo_shifts(shift_count)
         return booking
 
-    def _fit_request(self, demand: Demand, node_count: int, pools: list[Pool]) -> bool:
-        """Search for the moves that let `demand` start at once on `pools`, and return whether some do."""
-        timeline, start_time_s = self.timeline, self.get_first_start_time(demand)
-        if len(timeline.totals) == 1 or timeline.count_capacity(pools, start_time_s) < node_count:
+    def _fit_request(self, demand: Demand, node_count: int, limit_time_s: float, pools: list[Pool]) -> bool:
+        """Search for moves that let `demand` start on `pools` by `limit_time_s`. Return whether some do."""
+        timeline, shift_count = self.timeline, self.timeline.shift_count
+        if len(timeline.totals) == 1:
             return False
-        booking = Booking(demand, start_time_s, self._get_end_time(demand, start_time_s), {}, {})
-        timeline.remove_booking(timeline.fit_nodes(booking, pools, node_count))
-        return booking.node_count == node_count
+        times_s: Iterable[float] = [self.get_first_start_time(demand)]
+        if timeline.charges.reservations:  # `make_room` moves none off the nodes of its user's requests.
+            times_s = self._iterate_start_times(demand, node_count, pools)
+        for start_time_s in itertools.takewhile(lambda time_s: time_s <= limit_time_s, times_s):
+            if timeline.count_capacity(pools, start_time_s) >= node_count:
+                booking = Booking(demand, start_time_s, self._get_end_time(demand, start_time_s), {}, {})
+                timeline.remove_booking(timeline.fit_nodes(booking, pools, node_count))
+                if booking.node_count == node_count:
+                    return True
+                timeline.undo_shifts(shift_count)
+        return False
 
     def _is_at_risk(self, booking: Booking) -> bool:
         """Return whether the booking needs late nodes. Another order may give it other pools."""
@@ -303,7 +329,8 @@ class UrgentSchedule:
         shift_count = self.timeline.shift_count
         if previous := self.bookings.pop(demand, None):
             self.timeline.remove_booking(previous)
-        if (booking := self._find_booking_by_shifts(demand, node_count, present_counts)) is None:
+        find_booking = functools.partial(self._find_booking_by_shifts, demand, node_count, present_counts)
+        if (booking := self._try_sparing_jobs(find_booking)) is None:
             self.timeline.undo_shifts(shift_count)
         if kept_booking := booking or previous:
             self.bookings[demand] = self.timeline.add_booking(kept_booking)
@@ -359,10 +386,10 @@ class UrgentSchedule:
         booking = self.bookings.get(demand)
         if booking is None or booking.start_time_s > self.get_first_start_time(demand):
             return
-        # A request with a later start has not taken its nodes yet, so it may get those of no demand.
+        # A request that has not taken its nodes yet may be booked on the late nodes of no demand.
         batches = self.claims.list_previous_batches(demand.id) if self._has_competition else []
         late_nodes = [node for batch in batches if is_late(self._ledger, demand, batch[0]) for node in batch]
-        if booking.start_time_s > self._now_s:
+        if booking.start_time_s > self._now_s or self._has_competition:
             nodes = [node for node in self.timeline.overdue_nodes if node.demand_id is None]
             late_nodes += (node for node in nodes if node.expected_empty_time_s > demand.cutoff_time_s)
         late_count = sum(self.claims.get_pool(node) in booking.counts for node in late_nodes)

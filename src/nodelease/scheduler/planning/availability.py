@@ -7,13 +7,11 @@ import itertools
 import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
 from operator import attrgetter
 from typing import Literal, NamedTuple, TypeVar
 
 import numpy as np
 
-from nodelease.protocol.node import NodeDescription
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ownership.states import LOST_COMMAND, Clean, Granted
 from nodelease.scheduler.planning.constraints import Health, NodeKind
@@ -26,8 +24,8 @@ MAX_PENDING_KIND_COUNT = 1000
 KeyT = TypeVar("KeyT")
 
 # clean, emptying: without an owner. A command that was declared lost runs on until `end_time_s`.
-# reclaimable:     a pilot's, and no loan.
-# firm:            a command's or a loan, until `end_time_s`.
+# reclaimable:     a pilot's, and neither a loan nor urgent.
+# firm:            a command's or a loan, until `end_time_s`. A pilot's urgent nodes count as its request's.
 Status = Literal["clean", "emptying", "reclaimable", "firm"]
 
 
@@ -47,17 +45,20 @@ class NodeSet:
     def __iter__(self) -> Iterator[Node]:
         return (node for nodes in self.by_kind.values() for node in nodes)
 
-    def add_node(self, node: Node, kind: NodeKind) -> None:
-        self.by_kind.setdefault(kind, {})[node] = None
-        self.size += 1
+    def add_nodes(self, nodes: list[Node], kind: NodeKind) -> None:
+        members = self.by_kind.setdefault(kind, {})
+        for node in nodes:
+            members[node] = None
+        self.size += len(nodes)
         self._counts.clear()
 
-    def remove_node(self, node: Node, kind: NodeKind) -> None:
-        nodes = self.by_kind[kind]
-        del nodes[node]
-        if not nodes:
+    def remove_nodes(self, nodes: list[Node], kind: NodeKind) -> None:
+        members = self.by_kind[kind]
+        for node in nodes:
+            del members[node]
+        if not members:
             del self.by_kind[kind]
-        self.size -= 1
+        self.size -= len(nodes)
         self._counts.clear()
 
     def count_by_pool(self, partition: Partition) -> PoolCounts:
@@ -113,13 +114,9 @@ def _add_count(counts: Counter[KeyT], key: KeyT, change: int) -> None:
 _NO_NODES = NodeSet()
 
 
-@dataclass(slots=True)
-class _Position:
-    description: NodeDescription  # From which `kind` was derived.
+class _Position(NamedTuple):
     kind: NodeKind
     group: Group
-    nodes: NodeSet  # Of `group`.
-    cost_id: int = -1  # In `CostColumns`, if the node is reclaimable.
 
 
 class Availability:
@@ -135,22 +132,33 @@ class Availability:
         self._pool_ids: dict[Partition, tuple[list[Pool], Integers]] = {}
         self.drained_victims: dict[Node, None] = {}  # The reclaimable nodes that have a drain.
         self.reclaimable_counter = KindCounter()  # Over all pilots.
+        self.unowned_counter = KindCounter()  # Without the nodes of commands that were declared lost.
         self._reclaimable_nodes: dict[str, NodeSet] = {}  # By owner.
         self._positions: dict[Node, _Position] = {}
         self._changed_nodes: dict[Node, None] = {}
+        self._redescribed_nodes: set[Node] = set()  # A part of those.
         self._interned_kinds: dict[NodeKind, NodeKind] = {}
 
     def mark_node_dirty(self, node: Node) -> None:
         self._changed_nodes[node] = None
 
     def mark_nodes_dirty(self, nodes: Iterable[Node]) -> None:
-        self._changed_nodes.update(dict.fromkeys(nodes))
+        self._changed_nodes |= nodes if isinstance(nodes, dict) else dict.fromkeys(nodes)
+
+    def mark_description_changed(self, node: Node) -> None:
+        self._changed_nodes[node] = None
+        self._redescribed_nodes.add(node)
+
+    def update_cost(self, node: Node) -> None:
+        """Follow a change of `node.cost`. It needs no `refresh`."""
+        if (index := self.cost_columns.nodes.ids.get(node)) is not None:
+            self.cost_columns.set_cost(index, node)
 
     def remove_node(self, node: Node) -> None:
         self._changed_nodes.pop(node, None)
         if kind := self.kinds.pop(node, None):
-            self._remove_from_group(node, self._positions.pop(node))
-            self._move_between_kinds(node, kind, None)
+            self._remove_from_group([node], self._positions.pop(node))
+            self._move_between_kinds([node], kind, None)
 
     def count_by_pool(self, nodes: Iterable[Node], partition: Partition) -> Counter[Pool]:
         return Counter(map(partition.__getitem__, map(self.kinds.__getitem__, nodes)))
@@ -174,41 +182,45 @@ class Availability:
 
     def refresh(self) -> None:
         changed_nodes, self._changed_nodes = self._changed_nodes, {}
-        for _, equal_nodes in itertools.groupby(changed_nodes, _get_group_inputs):
-            nodes = list(equal_nodes)
-            self._move_nodes(nodes, _get_group(nodes[0]))
+        for _, equal_nodes in itertools.groupby(changed_nodes, _get_position_inputs):
+            group = None
+            for position, members in itertools.groupby(equal_nodes, self._positions.get):
+                nodes = list(members)
+                group = group or _get_group(nodes[0])
+                kind = position.kind if position else None
+                are_alike = nodes[0].quarantine is None and not (
+                    self._redescribed_nodes and self._redescribed_nodes.intersection(nodes)
+                )
+                if kind and are_alike and _has_usable_kind(nodes[0], kind):
+                    self._move_nodes(nodes, position, _Position(kind, group))
+                    continue
+                for part in [nodes] if kind and are_alike else ([node] for node in nodes):
+                    self._move_nodes(part, position, _Position(self._update_kind(part, kind), group))
+        self._redescribed_nodes.clear()
 
-    def _move_nodes(self, nodes: list[Node], group: Group) -> None:
-        for node in nodes:
-            position = self._positions.get(node)
-            if position is None:
-                kind = self._update_kind(node, None)
-            elif _has_usable_kind(node, position):
-                kind = position.kind
-            else:
-                kind, position.description = self._update_kind(node, position.kind), node.description
-            if position is None or kind is not position.kind or group != position.group:
-                if position is not None:
-                    self._remove_from_group(node, position)
-                position = self._positions[node] = self._add_to_group(node, kind, group)
-            if group.status == "reclaimable":
-                self.cost_columns.set_cost(position.cost_id, node)
-                if node.drain is not None:
-                    self.drained_victims[node] = None
-                elif self.drained_victims:
-                    self.drained_victims.pop(node, None)
+    def _move_nodes(self, nodes: list[Node], previous: _Position | None, position: _Position) -> None:
+        if position != previous:
+            if previous is not None:
+                self._remove_from_group(nodes, previous)
+            self._add_to_group(nodes, position)
+        for node in nodes if position.group.status == "reclaimable" else ():
+            self.update_cost(node)
+            if node.drain is not None:
+                self.drained_victims[node] = None
+            elif self.drained_victims:
+                self.drained_victims.pop(node, None)
 
-    def _update_kind(self, node: Node, old_kind: NodeKind | None) -> NodeKind:
-        if (kind := _get_kind(node)) != old_kind:
-            self.kinds[node] = self._move_between_kinds(node, old_kind, kind) or kind
-        return self.kinds[node]
+    def _update_kind(self, nodes: list[Node], old_kind: NodeKind | None) -> NodeKind:
+        if (kind := _get_kind(nodes[0])) != old_kind:
+            self.kinds |= dict.fromkeys(nodes, self._move_between_kinds(nodes, old_kind, kind) or kind)
+        return self.kinds[nodes[0]]
 
     def _move_between_kinds(
-        self, node: Node, old_kind: NodeKind | None, kind: NodeKind | None
+        self, nodes: list[Node], old_kind: NodeKind | None, kind: NodeKind | None
     ) -> NodeKind | None:
         """Return the shared copy of `kind`."""
         if old_kind is not None:
-            self.all_nodes.remove_node(node, old_kind)
+            self.all_nodes.remove_nodes(nodes, old_kind)
             if old_kind not in self.all_nodes.by_kind:
                 del self._interned_kinds[old_kind]
                 self.cost_columns.kinds.remove_key(old_kind)
@@ -217,44 +229,49 @@ class Availability:
                 self.cost_columns.kinds.get_id(kind)
                 self._pool_ids.clear()
             kind = self._interned_kinds.setdefault(kind, kind)
-            self.all_nodes.add_node(node, kind)
+            self.all_nodes.add_nodes(nodes, kind)
         return kind
 
-    def _add_to_group(self, node: Node, kind: NodeKind, group: Group) -> _Position:
-        groups = self.groups[group.status]
-        if (nodes := groups.get(group)) is None:
-            nodes = groups[group] = NodeSet()
-        nodes.add_node(node, kind)
-        position = _Position(node.description, kind, group, nodes)
+    def _add_to_group(self, nodes: list[Node], position: _Position) -> None:
+        kind, group = position
+        groups, positions = self.groups[group.status], self._positions
+        if (members := groups.get(group)) is None:
+            members = groups[group] = NodeSet()
+        members.add_nodes(nodes, kind)
+        for node in nodes:
+            positions[node] = position
         if group.status == "reclaimable":
-            self._reclaimable_nodes[group.owner or ""] = nodes
-            self.reclaimable_counter.add_count(kind, 1)
-            position.cost_id = self.cost_columns.add_node(node, group.owner or "", kind)
-        return position
+            self._reclaimable_nodes[group.owner or ""] = members
+            self.reclaimable_counter.add_count(kind, len(nodes))
+            self.cost_columns.add_nodes(nodes, group.owner or "", kind)
+        elif group.end_time_s == -math.inf:
+            self.unowned_counter.add_count(kind, len(nodes))
 
-    def _remove_from_group(self, node: Node, position: _Position) -> None:
-        group, nodes = position.group, position.nodes
-        nodes.remove_node(node, position.kind)
-        if not nodes.size:
+    def _remove_from_group(self, nodes: list[Node], position: _Position) -> None:
+        kind, group = position
+        members = self.groups[group.status][group]
+        members.remove_nodes(nodes, kind)
+        if not members.size:
             del self.groups[group.status][group]
         if group.status == "reclaimable":
-            self.cost_columns.remove_node(node)
-            self.drained_victims.pop(node, None)
-            self.reclaimable_counter.add_count(position.kind, -1)
-            if group.owner and not nodes.size:
+            self.cost_columns.remove_nodes(nodes)
+            for node in nodes if self.drained_victims else ():
+                self.drained_victims.pop(node, None)
+            self.reclaimable_counter.add_count(kind, -len(nodes))
+            if group.owner and not members.size:
                 del self._reclaimable_nodes[group.owner]
                 self.cost_columns.owners.remove_key(group.owner)
+        elif group.end_time_s == -math.inf:
+            self.unowned_counter.add_count(kind, -len(nodes))
 
 
-def _has_usable_kind(node: Node, position: _Position) -> bool:
-    """Return whether `position.kind` is usable and still that of `node`, faster than `_get_kind`."""
-    kind = position.kind
+def _has_usable_kind(node: Node, kind: NodeKind) -> bool:
+    """Return whether `kind` is usable and still that of `node`, faster than `_get_kind`."""
     return (
-        node.description is position.description
-        and node.quarantine is None
-        and node.drain is None
-        and kind.health == "usable"
+        kind.health == "usable"
+        and node.is_usable
         and kind.leave_time_s == node.leave_time_s
+        and kind.windows == node.windows
     )
 
 
@@ -274,10 +291,13 @@ def _get_kind(node: Node) -> NodeKind:
         node.leave_time_s,
         "" if description.holder is None else node.name,
         description.is_firm,
+        node.windows,
     )
 
 
-_get_group_inputs = attrgetter("state", "quarantine", "preferred_pilot")
+_get_position_inputs = attrgetter(
+    "state", "quarantine", "preferred_pilot", "drain", "leave_time_s", "windows"
+)
 
 
 def _get_group(node: Node) -> Group:
@@ -288,6 +308,8 @@ def _get_group(node: Node) -> Group:
         return Group(
             "clean" if isinstance(state, Clean) else "emptying", None, -math.inf, node.preferred_pilot
         )
+    if state.request is not None:
+        return Group("firm", state.request, state.end_time_s, node.preferred_pilot)
     if state.loan is None and state.owner.startswith("pilot:"):
         return Group("reclaimable", state.owner, math.inf, None)
     return Group("firm", state.owner, state.end_time_s, node.preferred_pilot)

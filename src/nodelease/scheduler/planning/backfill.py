@@ -12,8 +12,9 @@ from nodelease.scheduler.planning.claims import Claims
 from nodelease.scheduler.planning.demands import Demand, create_entry_demand
 from nodelease.scheduler.planning.failed_starts import FailedStarts
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
+from nodelease.scheduler.planning.preemptions import get_preemption_notice
 from nodelease.scheduler.planning.queue_timelines import QueueTimelines, get_required_headroom
-from nodelease.scheduler.planning.results import NO_KILL, Assignment, Plan, QueueHead
+from nodelease.scheduler.planning.results import CONTINUATION_DELAY_S, NO_KILL, Assignment, Plan, QueueHead
 from nodelease.scheduler.planning.selection import NodeSelector
 from nodelease.scheduler.planning.shifts import ShiftableTimeline
 from nodelease.scheduler.planning.urgent import MAX_IDLE_HOLD_S
@@ -67,8 +68,8 @@ class QueuePlanner:
 
     def plan_entries(self, entries: list[Demand]) -> None:
         """`entries` are in the order of the queue."""
-        plan, timelines, waiting = self._plan, self.timelines, self._ledger.waiting
-        starting = [demand for demand in entries if demand.id not in waiting]
+        plan, timelines = self._plan, self.timelines
+        starting = sorted(self._ledger.starting_entries.values(), key=lambda demand: demand.queue_position)
         for demand in starting:
             self._claims.protect_previous_nodes(demand.id)
         holds = {}
@@ -174,8 +175,26 @@ class QueuePlanner:
             timeline.remove_booking(booking)
         if not self._assign_nodes(demand, *self._get_previous_times(demand)):
             self._claims.release_previous_nodes(demand.id)
+            # The entries that were planned before it may fit on the nodes that were held for it.
+            self._plan.limit_validity(None, self._now_s, self._now_s + CONTINUATION_DELAY_S)
+
+    def _would_yield_at_once(self, demand: Demand) -> bool:
+        """Return whether `demand` is a preemptible job that an advance notice would signal at its start."""
+        job, timeline = self._ledger.runs.get(demand.id), self.timelines.urgent
+        if job is None or not job.record.spec.is_preemptible:
+            return False
+        end_time_s = self._now_s + demand.grace_s + get_preemption_notice(job) + MAX_IDLE_HOLD_S
+        if not any(
+            b.demand.kind == "urgent" and self._now_s < b.start_time_s < end_time_s for b in timeline.bookings
+        ):
+            return False
+        with timeline.spare_jobs():
+            counts = timeline.count_by_pool(timeline.list_pools(demand, self._now_s), self._now_s, end_time_s)
+        return sum(counts.values()) < demand.node_count
 
     def _start_entry(self, demand: Demand) -> bool:
+        if self._would_yield_at_once(demand):
+            return False
         grace_s, due_time_s = demand.grace_s, self._ledger.owners[demand.id].record.due_time_s
         if due_time_s is not None:
             grace_s = min(grace_s, max(0.0, due_time_s - self._now_s))
@@ -214,8 +233,7 @@ class QueuePlanner:
             or not self.timelines.find_quotas_by_shifts(demand, start_time_s, assignment.ready_time_s, counts)
         )
         if is_late or len(assignment.kill_times_s) < demand.node_count:
-            for node in assignment.kill_times_s:
-                claims.remove_node(node)
+            claims.remove_nodes(list(assignment.kill_times_s))
             return False
         assignment.commit_node_count = demand.node_count
         self._plan.assignments[demand.id] = assignment
@@ -251,14 +269,13 @@ class QueuePlanner:
         if self._is_overtaken(head):
             return
         quotas = {pool: count for pool, count in head.counts.items() if pool.health == "usable"}
-        assignment, other_nodes = self._create_selector(
-            demand, due_time_s, due_time_s, quotas
-        ).select_victims_only()
+        assignment = self._create_selector(demand, due_time_s, due_time_s, quotas).select_victims_only()
         self._plan.assignments[demand.id] = assignment
         self._plan.head = head._replace(due_time_s=max(due_time_s, _get_last_kill_time(assignment)))
-        self.idle_head_counts = self._claims.count_by_pool(node for node in other_nodes if node.owner is None)
-        for node in other_nodes:
-            self._claims.remove_node(node)
+        self.idle_head_counts = self._claims.count_by_pool(
+            n for n in assignment.counted_nodes if n.owner is None
+        )
+        self._claims.remove_nodes(assignment.counted_nodes)
 
 
 def _get_last_kill_time(assignment: Assignment) -> float:

@@ -24,7 +24,6 @@ class ChargedTimeline(Timeline):
         end_times_s: Mapping[str, float] = {},
         charges: Charges | None = None,
     ) -> None:
-        super().__init__(ledger, partition, is_urgent=is_urgent, end_times_s=end_times_s)
         self.charges = charges or Charges(ledger, [], ())
         # The rest is by user. Only users with a reservation have entries.
         self._request_bookings: dict[str, dict[Booking, None]] = defaultdict(dict)
@@ -32,6 +31,7 @@ class ChargedTimeline(Timeline):
         self._lifts: dict[str, tuple[str, float]] = {}  # The request, and its latest end.
         self._credits: dict[str, dict[Pool, dict[float, int]]] = defaultdict(dict)
         self._stale_pools: dict[str, dict[Pool, None]] = {}  # Their credits are updated at the next read.
+        super().__init__(ledger, partition, is_urgent=is_urgent, end_times_s=end_times_s)
 
     @functools.cached_property
     def _running_requests(self) -> dict[str, list[tuple[str, float, PoolCounts]]]:

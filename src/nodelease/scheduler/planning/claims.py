@@ -5,19 +5,22 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
 
-from nodelease.scheduler.entities import Node, Pilot
+from nodelease.scheduler.entities import Node, Pilot, split_by_terms
 from nodelease.scheduler.handoff_state import Handoff
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.ownership.states import Granted, Reclaiming
+from nodelease.scheduler.ownership.states import Clean, Granted, Reclaiming
 from nodelease.scheduler.planning.constraints import NodeKind
 from nodelease.scheduler.planning.cost_columns import Floats
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 
 Batch = list[Node]  # At least one. A plan cannot tell them apart, so it reads only the first.
+
+_get_batch_fields = attrgetter("expected_empty_time_s", "demand_id")
 
 
 @dataclass(slots=True, eq=False)
@@ -98,14 +101,23 @@ class Claims:
             self._victim_counts[pilot].update(pool_counts)
 
     def remove_node(self, node: Node) -> None:
-        self._remove_batch([node])
+        self.remove_batch([node])
 
-    def _remove_batch(self, batch: Batch) -> None:
+    def remove_batch(self, batch: Batch) -> None:
         self.reveal_nodes(batch)
-        for node in batch:
+        for node in batch if self.unfinished_nodes else ():
             self.unfinished_nodes.pop(node, None)
         if pilot := self._ledger.get_reclaimable_pilot(batch[0]):
             self._victim_counts[pilot][self.get_pool(batch[0])] -= len(batch)
+
+    def remove_nodes(self, nodes: list[Node]) -> None:
+        for batch in self.split_batches(nodes):
+            self.remove_batch(batch)
+
+    def split_batches(self, nodes: list[Node]) -> list[Batch]:
+        """Return the sequences of consecutive nodes that have the same kind, terms and demand."""
+        kinds = map(self._ledger.availability.kinds.__getitem__, nodes)
+        return [batch for _, batch in split_by_terms(nodes, kinds, map(_get_batch_fields, nodes))]
 
     def hide_nodes(self, nodes: Iterable[Node]) -> list[Node]:
         """Make `nodes` look claimed until `reveal_nodes`, and return those that were not."""
@@ -150,9 +162,9 @@ class Claims:
             return []
         if demand_id not in self._previous_batches:
             self._previous_batches[demand_id] = _group_nodes(handoff, self._ledger.availability.kinds)
-        get_demand_id = self.demand_ids.get
+        get_demand_id, has_no_claim = self.demand_ids.get, self.demand_ids.keys().isdisjoint
         batches = (
-            [node for node in batch if get_demand_id(node, demand_id) == demand_id]
+            batch if has_no_claim(batch) else [n for n in batch if get_demand_id(n, demand_id) == demand_id]
             for batch in self._previous_batches[demand_id]
         )
         return list(filter(None, batches))
@@ -189,7 +201,7 @@ class Claims:
         batches = self.list_previous_batches(demand_id)
         for batch in batches:
             if claimed_nodes := list(filter(self.demand_ids.__contains__, batch)):
-                self._remove_batch(claimed_nodes)
+                self.remove_batch(claimed_nodes)
         return batches
 
     def get_victim_counts(self, pilot: Pilot) -> Counter[Pool]:
@@ -215,19 +227,17 @@ class Claims:
 
 def _group_nodes(handoff: Handoff, kinds: Mapping[Node, NodeKind]) -> list[Batch]:
     batches: dict[Hashable, Batch] = defaultdict(list)
-    for node in handoff.nodes.values():
-        state = node.state
+    nodes = handoff.nodes.values()
+    inputs = (
+        map(_get_batch_fields, nodes),
+        map(kinds.__getitem__, nodes),
+        map(handoff.deferred_victims.get, nodes),
+    )
+    for (state, (empty_time_s, _), kind, deferred_time_s), batch in split_by_terms(nodes, *inputs):
         if isinstance(state, Granted):
             time_s = state.kill_time_s if isinstance(state, Reclaiming) else None
-            terms = (
-                state.owner,
-                state.end_time_s,
-                state.loan is None,
-                time_s,
-                handoff.deferred_victims.get(node),
-            )
-            batches[id(kinds[node]), terms, node.expected_empty_time_s].append(node)
+            terms = state.owner, batch[0].state.request, state.end_time_s, state.loan is None
+            batches[kind, terms, time_s, deferred_time_s, empty_time_s] += batch
         else:
-            times_s = state.signal_time_s, state.kill_time_s
-            batches[id(kinds[node]), type(state), times_s, node.expected_empty_time_s].append(node)
+            batches[kind, type(state) is Clean, state.signal_time_s, state.kill_time_s, empty_time_s] += batch
     return list(batches.values())

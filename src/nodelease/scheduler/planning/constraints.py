@@ -2,6 +2,8 @@
 
 from typing import Literal, NamedTuple
 
+from msgspec import Struct
+
 from nodelease.protocol.node import NodeSize
 
 # lost:     quarantined so recently that a restart or a brief partition would explain it,
@@ -10,7 +12,23 @@ from nodelease.protocol.node import NodeSize
 Health = Literal["usable", "lost", "unusable"]
 
 
-class NodeKind(NamedTuple):
+class Window(NamedTuple):
+    """The period in which a maintenance allows no owner on a node."""
+
+    start_time_s: float
+    end_time_s: float
+    name: str
+
+
+def find_opening(windows: tuple[Window, ...], start_time_s: float, duration_s: float) -> float:
+    """Return the first time from `start_time_s` on that is followed by `duration_s` without a window."""
+    for window in windows:
+        if window.start_time_s <= start_time_s + duration_s:
+            start_time_s = max(start_time_s, window.end_time_s)
+    return start_time_s
+
+
+class NodeKind(Struct, frozen=True, cache_hash=True):
     """Nodes of one kind are interchangeable for every demand."""
 
     health: Health
@@ -22,6 +40,7 @@ class NodeKind(NamedTuple):
     leave_time_s: float
     holder_node_name: str = ""  # Only a transfer tells nodes apart by name, and it needs holders.
     is_firm: bool = True  # No batch system preempts it.
+    windows: tuple[Window, ...] = ()  # By their starts.
 
     @property
     def scarcity(self) -> tuple[int, int, int]:

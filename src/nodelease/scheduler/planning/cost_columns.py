@@ -38,7 +38,12 @@ class DenseIds(Generic[KeyT]):
 
     def remove_key(self, key: KeyT) -> None:
         if key in self.ids:
-            self._free_ids.append(self.ids.pop(key))
+            self.remove_keys([key])
+
+    def remove_keys(self, keys: list[KeyT]) -> list[int]:
+        """Return their former ids."""
+        self._free_ids += (ids := list(map(self.ids.pop, keys)))
+        return ids
 
 
 class CostColumns:
@@ -53,16 +58,16 @@ class CostColumns:
         self.owner_ids: Integers = np.empty(0, np.intp)
         self.kind_ids: Integers = np.empty(0, np.intp)
 
-    def add_node(self, node: Node, owner: str, kind: NodeKind) -> int:
-        """Return the id of the reclaimable `node`. `set_cost` must follow."""
-        if (index := self.nodes.get_id(node)) >= len(self.base_costs):
-            self._add_rows(max(index, 64))
-        self.owner_ids[index], self.kind_ids[index] = self.owners.get_id(owner), self.kinds.get_id(kind)
-        return index
+    def add_nodes(self, nodes: list[Node], owner: str, kind: NodeKind) -> None:
+        """`set_cost` must follow for each of the reclaimable `nodes`."""
+        owner_id, kind_id = self.owners.get_id(owner), self.kinds.get_id(kind)
+        for index in map(self.nodes.get_id, nodes):
+            if index >= len(self.base_costs):
+                self._add_rows(max(index, 64))
+            self.owner_ids[index], self.kind_ids[index] = owner_id, kind_id
 
-    def remove_node(self, node: Node) -> None:
-        self.base_costs[self.nodes.ids[node]] = math.inf
-        self.nodes.remove_key(node)
+    def remove_nodes(self, nodes: list[Node]) -> None:
+        self.base_costs.put(self.nodes.remove_keys(nodes), math.inf)
 
     def _add_rows(self, count: int) -> None:
         self.base_costs = np.pad(self.base_costs, (0, count), constant_values=math.inf)

@@ -32,6 +32,19 @@ DRY_RUN_ID = "urgent:"
 DemandKind = Literal["urgent", "reservation", "entry", "growth", "limit", "drain"]
 
 
+@dataclass(slots=True, eq=False)
+class ShareRank:
+    """Orders the queue entries of one priority. `accounting/fair_share.py` changes `value`."""
+
+    value: float = 0.0
+    key: str = ""
+    node_s: float = 0.0
+    sequence: int = 0  # Of the submission.
+
+
+NO_RANK = ShareRank()
+
+
 @dataclass(frozen=True, slots=True, eq=False)
 class Demand:
     id: str  # For an urgent request or a queue entry: its owner.
@@ -44,6 +57,7 @@ class Demand:
     firm_node_count: int = 0  # Of an entry's nodes, those that no urgent request can take.
     constraints: Constraints = ANY_NODE
     same_label: str | None = None
+    prefer_label: str | None = None
     start_time_s: float = -math.inf  # The earliest commit.
     cutoff_time_s: float = math.inf  # The latest commit.
     refusal_time_s: float = math.inf  # A request that is not admitted waits until this time,
@@ -56,8 +70,9 @@ class Demand:
     min_lifetime_s: float = 0.0  # and for this long after its handoff has started.
     acquisition_time_s: float = -math.inf  # Until then, the batch system can free nodes for it.
     is_immediate: bool = False
-    is_held: bool = False  # It gets no node yet: the batch system has not accepted its script.
+    is_held: bool = False  # It gets no node yet: its batch script is not accepted, or its pilot has no host.
     is_restricted: bool = False  # An entry that must leave the headroom, whatever its size.
+    share_rank: ShareRank = NO_RANK
 
     @property
     def end_time_s(self) -> float:
@@ -65,8 +80,8 @@ class Demand:
         return (self.start_time_s if self.kind == "reservation" else self.cutoff_time_s) + self.duration_s
 
     @property
-    def queue_position(self) -> tuple[int, int]:
-        return -self.priority, self.sequence
+    def queue_position(self) -> tuple[int, float, int]:
+        return -self.priority, self.share_rank.value, self.sequence
 
 
 DRAIN = Demand("drain", "drain")
@@ -85,7 +100,13 @@ def compute_min_lifetime_s(config: SiteConfig, spec: PilotSpec | JobSpec) -> flo
     return config.policy.reclaim_grace_s + JOB_START_ALLOWANCE_S + spec.walltime_s
 
 
-def create_entry_demand(config: SiteConfig, entry: Pilot | Run) -> Demand:
+def count_firm_nodes(spec: PilotSpec | JobSpec) -> int:
+    if isinstance(spec, PilotSpec):
+        return spec.min_nodes
+    return 0 if spec.is_preemptible else spec.nodes
+
+
+def create_entry_demand(config: SiteConfig, entry: Pilot | Run, share_rank: ShareRank = NO_RANK) -> Demand:
     record, spec = entry.record, entry.record.spec
     return Demand(
         entry.owner,
@@ -95,13 +116,15 @@ def create_entry_demand(config: SiteConfig, entry: Pilot | Run) -> Demand:
         record.sequence,
         node_count=spec.nodes,
         min_node_count=spec.nodes,
-        firm_node_count=spec.min_nodes if isinstance(spec, PilotSpec) else spec.nodes,
+        firm_node_count=count_firm_nodes(spec),
         constraints=create_constraints(spec),
         same_label=None if isinstance(spec, PilotSpec) else spec.same_label,
+        prefer_label=None if isinstance(spec, PilotSpec) else spec.prefer_label,
         duration_s=spec.walltime_s,
         grace_s=config.policy.reclaim_grace_s,
         min_lifetime_s=compute_min_lifetime_s(config, spec),
         is_restricted=record.is_restricted,
+        share_rank=share_rank,
     )
 
 
@@ -137,6 +160,9 @@ def create_urgent_demand(
         min_node_count = max(min_node_count, transfer.min_node_count)
     elif config.pool:
         constraints = constraints._replace(needs_firm=True)
+    is_held = transfer is not None and transfer.job_id is None and not is_dry_run
+    if run.pilot and "planned" not in record.urgent.timeline:  # It keeps the nodes that it has emptied.
+        is_held = run.pilot.record.incarnation is None
     acquisition_time_s = -math.inf
     if config.pool and config.pool.urgent_partition and window_s > MIN_HOLDER_START_S and not is_dry_run:
         start_s = max(MIN_HOLDER_START_S, min(config.pool.transfer_margin_s, window_s / 2))
@@ -147,10 +173,11 @@ def create_urgent_demand(
         record.user,
         request.priority,
         sys.maxsize if is_dry_run else record.sequence,
-        node_count=record.spec.nodes,
-        min_node_count=min(min_node_count, record.spec.nodes),
+        node_count=run.missing_node_count,
+        min_node_count=min(min_node_count, run.missing_node_count),
         constraints=constraints,
         same_label=request.same_label,
+        prefer_label=request.prefer_label,
         start_time_s=start_time_s if request.start_after_s else -math.inf,
         cutoff_time_s=cutoff_time_s,
         refusal_time_s=run.deadline_time_s - min(MAX_REFUSAL_MARGIN_S, REFUSAL_MARGIN_FRACTION * window_s),
@@ -162,7 +189,7 @@ def create_urgent_demand(
         min_leave_time_s=-math.inf if transfer else cutoff_time_s + record.spec.walltime_s,
         acquisition_time_s=acquisition_time_s,
         is_immediate=request.is_immediate,
-        is_held=transfer is not None and transfer.job_id is None and not is_dry_run,
+        is_held=is_held,
     )
 
 

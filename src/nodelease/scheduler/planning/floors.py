@@ -16,7 +16,8 @@ def compute_floors(
     ledger: Ledger, partition: Partition, available_counts: Mapping[Pool, int]
 ) -> dict[Pilot, int]:
     """Return the nodes that each pilot keeps. `available_counts` has the unowned and reclaimable ones."""
-    floors = {p: p.record.spec.min_nodes for p in ledger.running_pilots.values() if p.record.spec.min_nodes}
+    pilots = (pilot for pilot in ledger.running_pilots.values() if pilot.record.spec.min_nodes)
+    floors = {pilot: floor for pilot in pilots if (floor := pilot.min_reclaimable_count)}
     for constraints, needed_count in (
         _count_unused_nodes(ledger).items() if floors and ledger.config.pool else ()
     ):

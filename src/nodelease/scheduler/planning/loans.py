@@ -15,13 +15,16 @@ from nodelease.scheduler.planning.shifts import ShiftableTimeline
 
 ESTIMATE_GROWTH_FACTOR = 1.25  # Each step of an urgent command's estimate costs one extension of the loans.
 EXTENSIONS_PER_MAX_LOAN = 3  # So that two thirds of `max_loan_s` always remain.
+MAX_EXTENDED_NODE_COUNT = 1000  # One plan offers no further loan after these. The answers cause the next.
 LEAVE_TIME_STEP_S = 2.0  # Holders whose leave times round down to the same multiple share one offer.
 
 
 def is_extendable(ledger: Ledger, pilot: Pilot, end_time_s: float) -> bool:
-    """Return whether a later return time reaches the agent well before its signal or its timer."""
-    notice_s = pilot.record.spec.get_end_notice_s()
-    return end_time_s - notice_s > ledger.now_s + 2 * ledger.timeouts.return_margin_s
+    """Return whether a later return time reaches the agent before its signal, even after the longest step."""
+    timeouts = ledger.timeouts
+    signal_time_s = end_time_s - timeouts.return_margin_s - pilot.record.spec.get_end_notice_s()
+    delay_s = timeouts.compute_step_allowance_s(len(ledger.nodes)) + timeouts.return_margin_s
+    return ledger.now_s + delay_s < signal_time_s
 
 
 def _is_holder_loan(node: Node) -> bool:
@@ -74,7 +77,7 @@ class LoanPlanner:
                         booking.end_time_s, booking.start_time_s + ledger.policy.urgent_estimate_s
                     )
                     timeline.add_booking(dataclasses.replace(booking, end_time_s=end_time_s))
-                elif booking.demand is not head.demand:
+                elif booking.demand is not head.demand and booking.demand.kind != "drain":
                     timeline.add_booking(dataclasses.replace(booking))
             return timeline
 
@@ -134,7 +137,12 @@ class LoanPlanner:
     def extend_loans(self) -> None:
         ledger, offers = self._ledger, self._offers
         surplus_loans = {pilot: _select_surplus_loans(pilot) for pilot in offers.pilots}
-        for group, nodes in ledger.availability.groups["firm"].items() if self._plan.head else ():
+        groups = ledger.availability.groups["firm"].items() if self._plan.head else ()
+        loans = [(group, nodes) for group, nodes in groups if (group.owner or "").startswith("pilot:")]
+        max_count = len(self._plan.offers) + MAX_EXTENDED_NODE_COUNT
+        for group, nodes in sorted(loans, key=lambda loan: loan[0].end_time_s):
+            if len(self._plan.offers) >= max_count:
+                return
             pilot = ledger.owners[group.owner or ""]
             if not isinstance(pilot, Pilot) or not is_extendable(ledger, pilot, group.end_time_s):
                 continue
@@ -151,6 +159,7 @@ class LoanPlanner:
                     pool.leave_time_s >= return_time_s
                     and node.is_usable
                     and node not in surplus_loans[pilot]
+                    and node not in offers.replaced_loans
                     and node not in self._plan.offers
                     and node not in offers.claims.demand_ids
                     and offers.allows_offer(terms, pool, group.end_time_s)

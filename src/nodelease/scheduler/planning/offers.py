@@ -13,6 +13,7 @@ from nodelease.scheduler.planning.availability import Group, NodeSet
 from nodelease.scheduler.planning.claims import Claims
 from nodelease.scheduler.planning.demands import create_growth_demand
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
+from nodelease.scheduler.planning.restart_supply import RestartSupply
 from nodelease.scheduler.planning.results import MAX_CHANGED_NODE_COUNT, OfferTerms, Plan, Scope
 from nodelease.scheduler.planning.shifts import ShiftableTimeline
 from nodelease.scheduler.planning.urgent import MAX_IDLE_HOLD_S
@@ -50,6 +51,7 @@ class IdleNodes:
 
         self._iterators = {pool: iterate_nodes(subsets) for pool, subsets in members.items()}
         self._rejected_nodes: dict[Pool, list[Node]] = defaultdict(list)
+        self.are_clean = all(group.status == "clean" for group in groups)
         self.pools = sorted(members, key=lambda pool: pool.contention)
 
     def take_node(self, pool: Pool, is_suitable: Callable[[Node], bool]) -> Node | None:
@@ -78,8 +80,13 @@ class OfferPlanner:
             Counter()
         )  # Of those, the nodes for which no offer is planned.
         self._loan_counts = {pilot: len(pilot.loaned_nodes) for pilot in self.pilots}
+        self._loans: dict[Pilot, dict[Pool, list[Node]]] = {}
+        self.replaced_loans: set[Node] = set()  # Returned nodes wait for their ends, so none is extended.
         self.shared_count = 0  # By `share_nodes`. The answers to these offers cause the next plan.
+        self._headroom = ledger.get_headroom()
         self.spare_counts: PoolCounts = {}  # What the head can spare of each pool that it uses.
+        self.total_spare_count = 0  # Their sum. An emptied node can make the count of its pool negative.
+        self.restart_supply = RestartSupply(set(), 0)
         self._firm_counts: Counter[Pool] = Counter()  # That the offers keep from urgent requests.
         self._urgent_free_counts: dict[tuple[float, float], PoolCounts] = {}
         if plan.scope < Scope.ALL:
@@ -142,13 +149,22 @@ class OfferPlanner:
             head is not None
             and (terms.return_time_s or terms.pilot.end_time_s + self.ledger.timeouts.return_margin_s)
             > head.due_time_s
+            and (pool.maintenance_time_s > head.due_time_s or self._is_firm(terms))
             and pool in self.spare_counts
+        )
+
+    def _shrinks_restart_supply(self, pool: Pool, terms: OfferTerms) -> bool:
+        """The queue can reclaim no node up to a pilot's `nodes`."""
+        return (
+            pool in self.restart_supply.pools
+            and terms.return_time_s is None
+            and self.regular_counts[terms.pilot] < terms.pilot.record.spec.nodes
         )
 
     def _has_spare_node(self) -> bool:
         """Return whether the head could do without a node of any pool, by taking one of another."""
         head = self.plan.head
-        return head is None or (head.demand.same_label is None and sum(self.spare_counts.values()) > 0)
+        return head is None or (head.demand.same_label is None and self.total_spare_count > 0)
 
     def _has_firm_node(self, pool: Pool, start_time_s: float, end_time_s: float, headroom: int) -> bool:
         """Return whether urgent requests and reservations can do without one more node of `pool`."""
@@ -175,15 +191,31 @@ class OfferPlanner:
         self, terms: OfferTerms, pool: Pool, start_time_s: float, *, is_return: bool = False
     ) -> bool:
         ledger, end_time_s = self.ledger, terms.return_time_s or terms.pilot.end_time_s
-        if not is_return and self._needs_spare_node(pool, terms) and self.spare_counts[pool] <= 0:
+        if pool.windows:
+            if not pool.is_open(
+                ledger.now_s, terms.pilot.record.spec.get_end_notice_s() + MIN_REMAINING_WALLTIME_S
+            ):
+                return False
+            end_time_s = terms.return_time_s or min(end_time_s, pool.maintenance_time_s)
+        needs_spare_node = not is_return and self._needs_spare_node(pool, terms)
+        if needs_spare_node and min(self.spare_counts[pool], self.total_spare_count) <= 0:
+            return False
+        if (
+            not is_return
+            and self.restart_supply.spare_count <= 0
+            and self._shrinks_restart_supply(pool, terms)
+        ):
             return False
         has_headroom = terms.return_time_s is not None or ledger.config.headroom_limits_jobs
-        headroom = ledger.get_headroom() if has_headroom else 0
+        headroom = self._headroom if has_headroom else 0
         return not self._is_firm(terms) or self._has_firm_node(pool, start_time_s, end_time_s, headroom)
 
     def count_offer(self, pool: Pool, terms: OfferTerms, *, is_return: bool = False) -> None:
         if not is_return and self._needs_spare_node(pool, terms):
             self.spare_counts[pool] -= 1
+            self.total_spare_count -= 1
+        if not is_return and self._shrinks_restart_supply(pool, terms):
+            self.restart_supply.spare_count -= 1
         self._firm_counts[pool] += self._is_firm(terms)
         self._count_offered_nodes(terms.pilot, terms.kind, 1)
 
@@ -235,14 +267,46 @@ class OfferPlanner:
                     ):
                         self.add_offer(node, terms)
                     else:
-                        self.plan.unneeded_nodes.append(node)
+                        self._drop_return(pilot, node)
+
+    def _drop_return(self, pilot: Pilot, node: Node) -> None:
+        """If loans keep `pilot` at its maximum, it gets one back instead, and the queue gets `node`.
+
+        If a demand can tell `node` from each of them, `node` waits for the end of the first.
+        """
+        if self.regular_counts[pilot] < pilot.record.spec.nodes and self.count_nominal_nodes(pilot) <= 0:
+            if any(offer.kind == "loan" and offer.nodes for offer in pilot.offers.values()):
+                return  # The answer causes the next plan.
+            loans_by_pool = self._list_loans(pilot) if node.is_usable else {}
+            if loans := loans_by_pool.get(self.claims.get_pool(node)):
+                self.plan.kept_loans[loans.pop()] = pilot
+            elif loans := self._find_first_ending_loans(loans_by_pool):
+                self.replaced_loans.add(loans.pop())
+                return
+        self.plan.unneeded_nodes.append(node)
+
+    def _find_first_ending_loans(self, loans_by_pool: dict[Pool, list[Node]]) -> list[Node] | None:
+        """No node waits longer than `max_loan_s`, which only the loan of a holder can exceed."""
+        time_s = self.ledger.now_s + self.ledger.policy.max_loan_s
+        candidates = (loans for loans in loans_by_pool.values() if loans and loans[-1].end_time_s <= time_s)
+        return min(candidates, key=lambda loans: loans[-1].end_time_s, default=None)
+
+    def _list_loans(self, pilot: Pilot) -> dict[Pool, list[Node]]:
+        """Return those that can replace a returned node, the first to end last."""
+        if pilot not in self._loans:
+            loans = self._loans[pilot] = defaultdict(list)
+            for node in sorted(pilot.loaned_nodes.values(), key=lambda node: -node.end_time_s):
+                if node.is_usable and node.preferred_pilot is None and node.demand_id is None:
+                    loans[self.claims.get_pool(node)].append(node)
+        return self._loans[pilot]
 
     def drop_needless_returns(self) -> None:
         """Let other pilots count on an emptying node whose former pilot will not take it back."""
         for group, nodes in self.ledger.availability.groups["emptying"].items():
             pilot = self.ledger.running_pilots.get(group.preferred_pilot or "")
             if pilot and (self.count_nominal_nodes(pilot) <= 0 or self._is_ending(pilot)):
-                self.plan.unneeded_nodes += (node for node in nodes if node not in self.claims.demand_ids)
+                for node in (node for node in nodes if node not in self.claims.demand_ids):
+                    self._drop_return(pilot, node)
 
     def _is_ending(self, pilot: Pilot) -> bool:
         return (
@@ -310,8 +374,10 @@ class OfferPlanner:
             def suits_pilot(node: Node, pilot: Pilot = pilot) -> bool:
                 return is_suitable(node) and pilot.avoided_until_s.get(node.name, now_s) <= now_s
 
+            # Otherwise a further victim would be emptied in a pool that the head can spare.
+            is_return = not idle_nodes.are_clean and self._has_spare_node()
             while pilot_pools and not (
-                self.allows_offer(terms, pilot_pools[-1], now_s)
+                self.allows_offer(terms, pilot_pools[-1], now_s, is_return=is_return)
                 and (node := idle_nodes.take_node(pilot_pools[-1], suits_pilot))
             ):
                 pilot_pools.pop()

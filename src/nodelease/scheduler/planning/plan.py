@@ -1,7 +1,6 @@
 """Computes a plan from the ledger and the demands. The ledger's handoffs are the previous plan."""
 
 import functools
-import heapq
 import math
 from collections.abc import Collection
 from typing import NamedTuple
@@ -17,10 +16,9 @@ from nodelease.scheduler.planning.loans import LoanPlanner
 from nodelease.scheduler.planning.offers import IdleNodes, OfferPlanner
 from nodelease.scheduler.planning.pools import get_partition
 from nodelease.scheduler.planning.reclaims import SurplusBalancer, plan_drains, plan_limits
+from nodelease.scheduler.planning.restart_supply import compute_restart_supply
 from nodelease.scheduler.planning.results import MAX_CHANGED_NODE_COUNT, Plan, Scope
 from nodelease.scheduler.planning.urgent import RequestPlanner
-
-MAX_LATER_RESERVATION_COUNT = 20  # That start after every request. It bounds the time of an urgent plan.
 
 
 class _Queue(NamedTuple):
@@ -29,12 +27,16 @@ class _Queue(NamedTuple):
 
 
 @functools.lru_cache(maxsize=1)  # Most plans have the entries of the previous one.
-def _sort_queue(demands: tuple[Demand, ...]) -> _Queue:
+def _sort_demands(demands: tuple[Demand, ...], _rank_version: int) -> _Queue:
     entries = sorted(demands, key=lambda demand: demand.queue_position)
     distinct_entries: dict[tuple[Constraints, str | None], Demand] = {}
     for demand in entries:
         distinct_entries.setdefault((demand.constraints, demand.same_label), demand)
     return _Queue(entries, list(distinct_entries.values()))
+
+
+def _sort_queue(ledger: Ledger) -> _Queue:
+    return _sort_demands(tuple(ledger.demands["entry"].values()), ledger.accounting.rank_version)
 
 
 def create_schedule(
@@ -62,7 +64,7 @@ def create_schedule(
     constraints = [demand.constraints for demand in first_demands]
     label_keys = [demand.same_label for demand in first_demands]
     if scope == Scope.ALL:
-        others = list(_sort_queue(tuple(demands["entry"].values())).distinct_entries)
+        others = list(_sort_queue(ledger).distinct_entries)
         others += (create_entry_demand(ledger.config, run) for run in ledger.list_restarting_runs())
         others += map(create_growth_demand, ledger.running_pilots.values())
         constraints += (demand.constraints for demand in others)
@@ -70,7 +72,8 @@ def create_schedule(
     elif ledger.plan:  # With other pools, the two scopes could take turns to change an assignment.
         constraints += ledger.plan.partition.constraints
         label_keys += ledger.plan.partition.label_keys
-    reservations = _list_reservations(all_reservations, charges, horizon_s)
+    floor_end_time_s = _get_floor_end_time(ledger, all_reservations)
+    reservations = _list_reservations(all_reservations, charges, horizon_s, floor_end_time_s)
     schedule = UrgentSchedule(ledger, get_partition(constraints, label_keys), requests, reservations, charges)
     # These are booked after the requests, so that every scope gives a request the same nodes.
     last_start_time_s = end_time_s + ledger.timeouts.substitution_timeout_s
@@ -80,13 +83,25 @@ def create_schedule(
     return schedule
 
 
-def _list_reservations(reservations: list[Demand], charges: Charges, time_s: float) -> list[Demand]:
-    """Return those that start by `time_s`, and later ones that restrict the nodes on which these can last."""
+def _get_floor_end_time(ledger: Ledger, reservations: list[Demand]) -> float:
+    """Return until when a reclaim can matter to `reservations`: its pilot's minimum stays on other nodes."""
+    if not any(demand.constraints != ANY_NODE or ledger.maintenance for demand in reservations):
+        return -math.inf
+    pilots = ledger.running_pilots.values()
+    return max((pilot.end_time_s for pilot in pilots if pilot.record.spec.min_nodes), default=-math.inf)
+
+
+def _list_reservations(
+    reservations: list[Demand], charges: Charges, time_s: float, end_time_s: float = -math.inf
+) -> list[Demand]:
+    """Return those that start by `time_s`, the others until `end_time_s`, and later ones that restrict the
+    nodes on which these can last.
+    """
     selected = [demand for demand in reservations if demand.start_time_s <= time_s]
-    if charges.has_scarce_nodes:
-        end_time_s = max((demand.end_time_s for demand in selected), default=-math.inf)
+    if charges.has_scarce_nodes or end_time_s > time_s:
+        end_time_s = max([end_time_s, *(demand.end_time_s for demand in selected)])
         later = (demand for demand in reservations if demand.start_time_s > time_s)
-        for demand in heapq.nsmallest(MAX_LATER_RESERVATION_COUNT, later, key=lambda d: d.start_time_s):
+        for demand in sorted(later, key=lambda demand: demand.start_time_s):
             if demand.start_time_s < end_time_s:
                 selected.append(demand)
                 end_time_s = max(end_time_s, demand.end_time_s)
@@ -108,13 +123,15 @@ def compute_plan(ledger: Ledger, scope: Scope, new_demands: Collection[Demand] =
         requests.assign_distant_requests()
         if scope == Scope.RETURNS:
             OfferPlanner(ledger, plan, claims, schedule.timeline).plan_returns()
+            requests.withhold_substitutes()
         return plan
     queue = QueuePlanner(ledger, plan, claims, schedule.timeline)
-    queue.plan_entries(_sort_queue(tuple(ledger.demands["entry"].values())).entries)
+    queue.plan_entries(_sort_queue(ledger).entries)
     plan_drains(ledger, plan, claims)
     plan_limits(ledger, plan, claims, schedule.timeline)
     requests.assign_distant_requests()
     _plan_offers(OfferPlanner(ledger, plan, claims, schedule.timeline), queue)
+    requests.withhold_substitutes()
     return plan
 
 
@@ -122,12 +139,17 @@ def _plan_offers(offers: OfferPlanner, queue: QueuePlanner) -> None:
     ledger, plan, supply = offers.ledger, offers.plan, queue.timelines.supply
     groups = ledger.availability.groups
     if head := plan.head:
-        head_pools = supply.list_pools(head.demand, head.due_time_s)
-        for pool in head_pools:
+        offers.restart_supply = compute_restart_supply(ledger, supply, _sort_queue(ledger).entries)
+        claimed_nodes = offers.claims.demand_ids if queue.idle_head_counts else ()
+        idle_counts = supply.unowned_counts - offers.claims.count_by_pool(
+            node for node in claimed_nodes if node.owner is None and node.preferred_pilot is None
+        )
+        for pool in supply.list_pools(head.demand, head.due_time_s):
             spare_count = supply.count_free_nodes(pool, head.due_time_s, math.inf)
             if idle_count := queue.idle_head_counts[pool]:  # A pilot's tasks on these would soon be killed.
-                spare_count = min(spare_count, supply.unowned_counts[pool] - idle_count)
+                spare_count = min(spare_count, idle_counts[pool] - idle_count)
             offers.spare_counts[pool] = spare_count
+            offers.total_spare_count += spare_count
     loans = LoanPlanner(offers, queue.timelines)
     offers.keep_open_offers(loans.is_loan_valid)
     offers.plan_returns()
@@ -137,6 +159,7 @@ def _plan_offers(offers: OfferPlanner, queue: QueuePlanner) -> None:
         loans.lend_holder_nodes(clean_nodes)
     offers.plan_growth(clean_nodes)
     plan.reserved_pools = {pool for pool, count in offers.spare_counts.items() if count <= 0}
+    offers.plan_emptied_nodes(Fenced)  # A loan must not take their room below the pilot's maximum.
     if ledger.policy.lends_nodes:
         loans.lend_reserved_nodes(clean_nodes)
         loans.extend_loans()
@@ -151,7 +174,6 @@ def _plan_offers(offers: OfferPlanner, queue: QueuePlanner) -> None:
         plan.releasing_pilots = set(ledger.running_pilots.values()) - pinned_pilots
     # No surplus is reclaimed for a backlog that other nodes will serve about as soon.
     offers.drop_needless_returns()
-    offers.plan_emptied_nodes(Fenced)
     soon_s = ledger.now_s + ledger.policy.reclaim_grace_s
     ending_groups = {
         g: nodes for g, nodes in groups["reclaimable"].items() if supply.get_available_time(g) <= soon_s

@@ -4,26 +4,40 @@ A cluster in which no demand names a label or a size is one pool, whatever its n
 """
 
 import functools
+import math
 from collections.abc import Iterable, Mapping
-from typing import NamedTuple
 
-from nodelease.scheduler.planning.constraints import Constraints, Health, NodeKind
+from msgspec import Struct
+
+from nodelease.scheduler.planning.constraints import Constraints, Health, NodeKind, Window, find_opening
 from nodelease.scheduler.planning.demands import Demand
 
 MAX_CACHED_KIND_COUNT = 100_000  # Each holder job has a kind of its own.
 _HEALTH_ORDER: dict[Health, int] = {"usable": 0, "lost": 1, "unusable": 2}
 
 
-class Pool(NamedTuple):
+class Pool(Struct, frozen=True, cache_hash=True):
     health: Health
-    matches: bytes  # 0 or 1 for each of `Partition.constraints`. Unlike a tuple, it caches its hash.
+    matches: bytes  # 0 or 1 for each of `Partition.constraints`.
     leave_time_s: float
     label_values: tuple[str | None, ...]  # For each of `Partition.label_keys`.
+    windows: tuple[Window, ...] = ()
+
+    @property
+    def maintenance_time_s(self) -> float:
+        return self.windows[0].start_time_s if self.windows else math.inf
+
+    def is_open(self, start_time_s: float, duration_s: float) -> bool:
+        """Return whether no maintenance window overlaps the interval."""
+        return find_opening(self.windows, start_time_s, duration_s) == start_time_s
 
     @property
     def contention(self) -> tuple[int, int, bytes, float]:
         """Orders first the usable pools that the fewest demands can use."""
-        return _HEALTH_ORDER[self.health], self.matches.count(1), self.matches, self.leave_time_s
+        end_time_s = (
+            min(self.leave_time_s, self.windows[0].start_time_s) if self.windows else self.leave_time_s
+        )
+        return _HEALTH_ORDER[self.health], self.matches.count(1), self.matches, end_time_s
 
 
 PoolCounts = dict[Pool, int]
@@ -46,7 +60,7 @@ class Partition(dict[NodeKind, Pool]):
             self.clear()
         matches = bytes(constraints.matches_kind(kind) for constraints in self.constraints)
         label_values = tuple(map(dict(kind.labels).get, self.label_keys))
-        pool = self[kind] = Pool(kind.health, matches, kind.leave_time_s, label_values)
+        pool = self[kind] = Pool(kind.health, matches, kind.leave_time_s, label_values, kind.windows)
         return pool
 
     def filter_pools(self, demand: Demand, pools: Iterable[Pool], start_time_s: float) -> list[Pool]:

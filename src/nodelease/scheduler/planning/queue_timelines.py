@@ -14,6 +14,8 @@ from nodelease.scheduler.planning.results import QueueHead
 from nodelease.scheduler.planning.selection import get_max_node_count
 from nodelease.scheduler.planning.shifts import MAX_SHIFT_STEP_COUNT, ShiftableTimeline
 
+MIN_PILOT_PERIOD_S = 10.0  # From the start of a pilot until a maintenance window of one of its nodes.
+
 
 def get_required_headroom(ledger: Ledger, demand: Demand) -> int:
     """An administrator's entry that is too large to leave the headroom exceeds it on purpose."""
@@ -49,6 +51,11 @@ class QueueTimelines:
         """Return how many nodes of each pool a handoff from `start_time_s` may take, if they suffice."""
         pools = pools or self.supply.list_pools(demand, start_time_s, with_lost=with_lost)
         interval = max(start_time_s, self.ledger.now_s), self.get_end_time(demand, kill_time_s)
+        if self.ledger.maintenance:
+            duration_s = interval[1] - interval[0]
+            if not demand.min_lifetime_s:  # A pilot needs only some time on each node.
+                duration_s -= max(0.0, demand.duration_s - MIN_PILOT_PERIOD_S)
+            pools = [pool for pool in pools if pool.is_open(interval[0], duration_s)]
         limit = get_max_node_count(demand.node_count)
         quotas = self.supply.count_by_pool(pools, *interval, limit)
         if sum(quotas.values()) < demand.node_count:

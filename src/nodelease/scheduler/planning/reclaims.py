@@ -203,6 +203,8 @@ class SurplusBalancer:
         if head and self._ledger.now_s < head.due_time_s < self._ledger.now_s + 2 * head.demand.grace_s:
             pools = [pool for pool in pools if pool not in offers.spare_counts]
         pools = [pool for pool in pools if pool not in self._contested_pools[donor.pilot]]
+        duration_s = self._ledger.policy.reclaim_grace_s + MIN_RECIPIENT_WALLTIME_S
+        pools = [pool for pool in pools if pool.is_open(self._ledger.now_s, duration_s)]
         for pool in self._plan.partition.filter_pools(demand, pools, self._ledger.now_s):
             if donor.max_counts.get(pool, 0) > 0 and offers.allows_offer(terms, pool, self._ledger.now_s):
                 offers.count_offer(pool, terms)

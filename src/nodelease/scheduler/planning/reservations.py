@@ -15,6 +15,7 @@ class ReservationBookings:
         self._ledger, self._timeline = ledger, timeline
         # By booked reservation: the start, the end and the count of what it lacks.
         self.shortages: dict[Demand, list[tuple[float, float, int]]] = {}
+        self.lasting_counts: dict[Demand, int] = {}  # The nodes that each has for its whole period.
 
     def book_reservation(self, reservation: Demand) -> int:
         """Book `reservation`, and return how many of its nodes do not last for the whole period."""
@@ -34,6 +35,7 @@ class ReservationBookings:
         if missing_count and is_accepted and timeline.charges.has_scarce_nodes:
             timeline.waive_covers()  # A request's cover can change when another request ends.
             missing_count = add_nodes(start_time_s, end_time_s, missing_count)
+        self.lasting_counts[reservation] = reservation.node_count - missing_count
         shortages = self.shortages[reservation] = []
         if missing_count:  # It gets each node when that becomes free.
             times_s = sorted(timeline.list_gain_times(pools, start_time_s, end_time_s))

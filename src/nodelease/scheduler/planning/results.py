@@ -32,6 +32,7 @@ class Assignment:
     start_time_s: float  # When its nodes are needed. It stays the same once it has passed.
     # For a pilot's node, the time of its SIGKILL. For a node without an owner, the latest such time.
     kill_times_s: dict[Node, float] = field(default_factory=dict)
+    counted_nodes: list[Node] = field(default_factory=list)  # For a distant start. It does not hold them.
     node_count: int = 0  # That an urgent request has booked.
     commit_node_count: int = 0  # The handoff commits when this many nodes are clean; with 0, it does not.
     scarce_node_count: int | None = None  # For the `UrgentRecord`, if the handoff commits.
@@ -63,6 +64,7 @@ class Plan:
     refusals: dict[str, int] = field(default_factory=dict)  # The nodes that each request could have had.
     offers: dict[Node, OfferTerms] = field(default_factory=dict)
     unneeded_nodes: list[Node] = field(default_factory=list)  # Their preferred pilot has no use for them.
+    kept_loans: dict[Node, Pilot] = field(default_factory=dict)  # Each replaces one of `unneeded_nodes`.
     head: QueueHead | None = None
     reserved_pools: set[Pool] = field(default_factory=set)  # The head needs all of their idle nodes.
     releasing_pilots: set[Pilot] = field(default_factory=set)  # They are asked to release their idle nodes.

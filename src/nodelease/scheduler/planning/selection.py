@@ -2,21 +2,23 @@
 
 import itertools
 import math
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 
-from nodelease.scheduler.entities import Node, Pilot
+from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Clean, Fenced, Granted, Reclaiming, Revoked
 from nodelease.scheduler.planning.availability import Status
 from nodelease.scheduler.planning.claims import Batch, Claims, Source
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.lateness import get_late_time, get_slow_time
+from nodelease.scheduler.planning.packing import LabelPacker, Supply, count_values
 from nodelease.scheduler.planning.pools import Pool, PoolCounts
+from nodelease.scheduler.planning.preemptions import get_preemption_notice, select_jobs
 from nodelease.scheduler.planning.results import NO_KILL, Assignment, Plan
 from nodelease.scheduler.planning.timeline import ENDING_TOLERANCE_S, Timeline
-from nodelease.scheduler.planning.victims import VictimSearch, compute_kill_time
+from nodelease.scheduler.planning.victims import Victims, VictimSearch, compute_kill_time
 
 # Substitutes fail as often as the nodes that they replace, and each round costs time.
 FAILURES_PER_SPARE_NODE = 3
@@ -24,6 +26,8 @@ FAILURES_PER_SPARE_NODE = 3
 LAST_ROUND_S = 3.0
 LAST_ROUND_SPARES_PER_FAILURE = 2
 EXTRA_SUBSTITUTE_COUNT = 8  # Beyond one for each node. If all are slow, more would only kill more tasks.
+MAX_PACKING_ROUND_COUNT = 3
+MIN_READ_NODE_COUNT = 32  # So that a small demand skips the nodes of other demands in batches.
 SIGNAL_DELAY_TOLERANCE_S = 0.25  # A later signal for a queue entry postpones the SIGKILL too.
 
 
@@ -85,19 +89,31 @@ class NodeSelector:
         reclaimed_count = _count_nodes(batch for batch in victims if batch[0] not in self._deferred_times_s)
         if len(self._kill_times_s) + _count_nodes(slow) + reclaimed_count >= self.node_count:
             self._target_count = self.node_count
+        label_key = None if late or slow or spare_count else demand.prefer_label  # Time comes first.
+        if (
+            label_key
+            and victims
+            and sum(each.node_count for each in self._list_idle_supplies()) < self._count_missing_nodes()
+        ):
+            self._take_victims(victims)  # They were preferred to idle nodes with other values.
         foreign_nodes: list[Node] = []
         self._take_unowned_nodes("clean", foreign_nodes)
-        self._take_nodes(foreign_nodes if late else ())
+        self._take_nodes(foreign_nodes if late else [])
         self._take_batches(slow)
         slow_nodes = self._take_unowned_nodes("emptying", foreign_nodes)
-        self._take_nodes(itertools.chain(self._iterate_nodes("firm"), self._iterate_nodes("reclaimable")))
+        self._take_batches(
+            itertools.chain(self._iterate_batches("firm"), self._iterate_batches("reclaimable"))
+        )
         self._take_victims(victims)
         self._take_nodes(foreign_nodes)  # After its own victims, or the other demand would need new ones.
         if late:  # The next demand has more time to replace them.
             self._take_from_unfinished_demands(lambda node: node.is_clean)
         self._target_count = min(self._target_count, get_max_node_count(self.node_count) - late_count)
         if may_reclaim and _count_nodes(b for b in self._batches if b[0].is_clean) < self.node_count:
-            assignment.waste_slot_s = self._take_new_victims()
+            timely_nodes = [node for node in slow_nodes if self._get_late_time(node) > now_s]
+            assignment.waste_slot_s = self._take_new_victims([*timely_nodes, *overdue_nodes])
+        if label_key and self._count_missing_nodes() == 0:
+            assignment.waste_slot_s += self._pack_nodes(label_key)
         if late and may_reclaim:
             self._target_count = self.node_count
             self._take_from_unfinished_demands(lambda node: node.owner is not None)
@@ -115,8 +131,8 @@ class NodeSelector:
         self._finish_assignment(assignment)
         return assignment
 
-    def select_victims_only(self) -> tuple[Assignment, list[Node]]:
-        """For a distant start: hold only victims, and return the other nodes that the demand counts on."""
+    def select_victims_only(self) -> Assignment:
+        """For a distant start: hold only victims. The other nodes are the `counted_nodes`."""
         assignment, earliest_time_s = self.select_nodes(), self._get_earliest_kill_time()
         kill_times_s, other_nodes, victims = assignment.kill_times_s, [], []
         for batch in self._batches:
@@ -134,7 +150,8 @@ class NodeSelector:
         for batch in victims:
             if kill_times_s[batch[0]] < latest_time_s:
                 kill_times_s.update(dict.fromkeys(batch, latest_time_s))
-        return assignment, other_nodes
+        assignment.counted_nodes = other_nodes
+        return assignment
 
     def _is_killed(self, node: Node) -> bool:
         return node.owner is not None and self._kill_times_s[node] != NO_KILL
@@ -263,8 +280,9 @@ class NodeSelector:
             if (missing_count := missing_count - self._take_batch(batch, kill_time_s, missing_count)) <= 0:
                 return
 
-    def _take_nodes(self, nodes: Iterable[Node]) -> None:
-        self._take_batches([node] for node in nodes)
+    def _take_nodes(self, nodes: list[Node]) -> None:
+        if nodes and self._count_missing_nodes() > 0:
+            self._take_batches(self.claims.split_batches(nodes))
 
     def _take_idle_nodes(self) -> None:
         """Take clean nodes that no demand had and no pilot is offered. Scarce ones come last."""
@@ -280,37 +298,40 @@ class NodeSelector:
                 if batch := list(itertools.islice(nodes, count)):
                     self._take_batch(batch, self.latest_kill_time_s, count)
 
-    def _iterate_nodes(self, status: Status) -> Iterator[Node]:
+    def _iterate_batches(self, status: Status) -> Iterator[Batch]:
         """Yield the nodes of `status` that are available at the start. Scarce ones come last."""
         for pool, members in self.timeline.list_available_subsets(status, self._get_ending_time()):
-            for node in self.claims.iterate_unclaimed_nodes(members) if self.quotas.get(pool, 0) > 0 else ():
-                if self.quotas[pool] <= 0:
-                    break
-                yield node
+            nodes = self.claims.iterate_unclaimed_nodes(members)
+            while self.quotas.get(pool, 0) > 0 and (
+                part := list(itertools.islice(nodes, max(self._count_missing_nodes(), MIN_READ_NODE_COUNT)))
+            ):
+                yield from self.claims.split_batches(part)
 
     def _take_unowned_nodes(self, status: Status, foreign_nodes: list[Node]) -> list[Node]:
         """Take offered nodes last, and return slow ones.
 
         Add those of other demands to `foreign_nodes`, after those whose notice ends after the latest SIGKILL.
         """
-        offered_nodes, slow_nodes, notified_nodes = [], [], []
+        offered_nodes, slow_nodes, notified_nodes = list[Node](), list[Node](), list[Node]()
 
-        def iterate_uncontested_nodes() -> Iterator[Node]:
-            for node in self._iterate_nodes(status):
-                if status == "emptying" and self._is_unlikely_in_time(node):
-                    slow_nodes.append(node)
-                elif self.claims.has_previous_demand(node):
-                    foreign_nodes.append(node)
-                elif self._get_notice_end_time(node) > self.latest_kill_time_s:
-                    notified_nodes.append(node)
-                elif node.offer is None:
-                    yield node
+        def iterate_uncontested_batches() -> Iterator[Batch]:
+            for batch in self._iterate_batches(status):
+                if status == "emptying" and self._is_unlikely_in_time(batch[0]):
+                    slow_nodes.extend(batch)
+                elif self.claims.has_previous_demand(batch[0]):
+                    foreign_nodes.extend(batch)
+                elif self._get_notice_end_time(batch[0]) > self.latest_kill_time_s:
+                    notified_nodes.extend(batch)
                 else:
-                    offered_nodes.append(node)
+                    offered_nodes.extend(node for node in batch if node.offer is not None)
+                    if unoffered_nodes := [node for node in batch if node.offer is None]:
+                        yield unoffered_nodes
 
-        if status == "clean" and self._count_missing_nodes() > 0:
+        if self._count_missing_nodes() <= 0:
+            return []
+        if status == "clean":
             self._take_idle_nodes()
-        self._take_nodes(iterate_uncontested_nodes())
+        self._take_batches(iterate_uncontested_batches())
         self._take_nodes(offered_nodes)
         foreign_nodes[:0] = notified_nodes
         return sorted(slow_nodes, key=lambda node: node.expected_empty_time_s)
@@ -381,29 +402,113 @@ class NodeSelector:
             self._sources.pop(pilot, None)
             times_s = self.ledger.now_s, self._get_earliest_kill_time(), self.latest_kill_time_s
             self._take_victim_batch([node], pilot, compute_kill_time(*times_s, pilot.record.spec.notice_s))
+        elif self.timeline.is_urgent and (job := self.ledger.preemptible_jobs.get(node.owner or "")):
+            self._take_job_nodes(job, [node])
 
-    def _take_new_victims(self) -> float:
-        """Return their expected waste."""
+    def _take_job_nodes(self, job: Run, nodes: Iterable[Node]) -> None:
+        times_s = self.ledger.now_s, self._get_earliest_kill_time(), self.latest_kill_time_s
+        kill_time_s = compute_kill_time(*times_s, get_preemption_notice(job))
+        for node in nodes:
+            self._take_batch([node], kill_time_s, self._count_missing_nodes())
+
+    def _create_search(self) -> VictimSearch:
+        context = self.ledger, self.plan.partition, self.claims, self.quotas
+        return VictimSearch(*context, self._get_source, self.timeline.list_exempt_pilots())
+
+    def _list_idle_supplies(self) -> list[Supply]:
+        demands = self.ledger.handoffs.values()
+        taken_nodes = set(self.claims.demand_ids).union(*(handoff.nodes.values() for handoff in demands))
+        subsets = self.timeline.list_available_subsets("clean", self._get_ending_time())
+        supplies = (
+            Supply(nodes, min(self.quotas[pool], len(nodes) - len(taken_nodes.intersection(nodes))))
+            for pool, nodes in subsets
+            if self.quotas.get(pool, 0) > 0
+        )
+        return [supply for supply in supplies if supply.node_count]
+
+    def _return_nodes(self, nodes: list[Node]) -> None:
+        for batch in self.claims.split_batches(nodes):
+            self.claims.remove_batch(batch)
+            self.quotas[self.claims.get_pool(batch[0])] += len(batch)
+        for node in nodes:
+            del self._kill_times_s[node]
+        batches = ([node for node in batch if node in self._kill_times_s] for batch in self._batches)
+        self._batches, self._sources = list(filter(None, batches)), {}
+
+    def _pack_nodes(self, key: str) -> float:
+        """Exchange its new nodes for ones with fewer values of the label `key`, and return the added waste.
+
+        It kills only if the new nodes include victims, and no later than those.
+        """
+        ledger, kill_times_s = self.ledger, self._kill_times_s
+        times_s = {
+            node: time_s
+            for node, time_s in kill_times_s.items()
+            if node.demand_id is None and node.owner not in ledger.preemptible_jobs
+        }
+        if not times_s or (value_count := count_values(kill_times_s, key)) == 1:
+            return 0.0
+        nodes, victims = list(times_s), [node for node in times_s if self._is_killed(node)]
+        self._return_nodes(nodes)
+        packer, held_count = LabelPacker(ledger, key, nodes), len(kill_times_s)
+        if (kill_time_s := max(map(times_s.__getitem__, victims), default=NO_KILL)) != NO_KILL:
+            is_entry = self.demand.kind == "entry"
+            latest_time_s = ledger.now_s + self.demand.grace_s if is_entry else self.latest_kill_time_s
+            packer.set_victims(*self._create_search().list_candidates(len(nodes), kill_time_s, latest_time_s))
+        max_cost = packer.compute_max_cost(cheapest_cost := packer.sum_costs(victims))
+        ending_nodes = {n: None for n in nodes if not n.is_clean and (not n.owner or times_s[n] == NO_KILL)}
+
+        def take_nodes(node_sets: Iterable[Collection[Node]]) -> None:
+            for members in itertools.takewhile(lambda _: self._count_missing_nodes() > 0, node_sets):
+                if batch := [n for n in members if n.demand_id is None and n not in self._avoided_nodes]:
+                    if batch[0] not in ending_nodes and (pilot := ledger.get_reclaimable_pilot(batch[0])):
+                        self._take_victim_batch(batch, pilot, kill_time_s)
+                    else:
+                        self._take_batches([batch])
+
+        for _ in range(MAX_PACKING_ROUND_COUNT):  # A pilot's minimum can leave a round short.
+            if (missing_count := self._count_missing_nodes()) > 0:
+                supplies = self._list_idle_supplies()
+                supplies += (Supply([node], 1) for node in ending_nodes if node not in kill_times_s)
+                spent_owners = [
+                    p.owner for p, source in self._sources.items() if not (source and source.max_count)
+                ]
+                take_nodes(
+                    packer.iterate_replacements(
+                        supplies, list(kill_times_s), spent_owners, missing_count, max_cost
+                    )
+                )
+        take_nodes([node] for node in nodes)
+        new_nodes = list(kill_times_s)[held_count:]
+        cost = packer.sum_costs(filter(self._is_killed, new_nodes))
+        if (
+            len(new_nodes) == len(nodes)
+            and cost <= max_cost
+            and count_values(kill_times_s, key) < value_count
+        ):
+            return max(0.0, cost - cheapest_cost)
+        self._return_nodes(new_nodes)
+        for node, time_s in times_s.items():
+            self._take_batch([node], time_s, 1)
+        return 0.0
+
+    def _take_new_victims(self, fallback_nodes: list[Node]) -> float:
+        """Return their expected waste. `fallback_nodes` are taken after them, but before any job."""
         if self._count_missing_nodes() <= 0:
             return 0.0
-        ledger = self.ledger
-        kept_times_s = (self._kill_times_s[batch[0]] for batch in self._batches if self._is_killed(batch[0]))
-        search = VictimSearch(
-            ledger,
-            self.plan.partition,
-            self.claims,
-            self.quotas,
-            self._get_source,
-            self.timeline.list_exempt_pilots(),
+        kept_times_s = (  # The demand cannot start before these nodes' owners have ended.
+            min(self._get_kill_time(batch[0]), self.latest_kill_time_s)
+            for batch in self._batches
+            if batch[0].owner is not None
         )
-        victims = search.select_victims(
+        victims = self._create_search().select_victims(
             self._count_missing_nodes(),
             max(self._get_earliest_kill_time(), max(kept_times_s, default=-math.inf)),
             self.latest_kill_time_s,
             sum(batch[0].description.slots * len(batch) for batch in self._batches),
         )
-        if self._take_ending_nodes(victims.kill_times_s):
-            return self._take_new_victims()
+        if self._take_ending_nodes(victims.kill_times_s) or self._take_jobs(victims, fallback_nodes):
+            return self._take_new_victims(fallback_nodes)
         self.claims.add_victims(victims.kill_times_s, victims.counts, self.demand.id)
         for counts in victims.counts.values():
             for pool, count in counts.items():
@@ -417,6 +522,25 @@ class NodeSelector:
         self._batches += batches.values()
         self._sources.clear()
         return victims.waste_slot_s
+
+    def _take_jobs(self, victims: Victims, fallback_nodes: list[Node]) -> bool:
+        """Take preemptible jobs if `victims` do not suffice, and return True if any is.
+
+        A job yields all its nodes, so they then replace as many of `victims` as they can.
+        """
+        if not self.timeline.preemptible_counts:
+            return False
+        claims, quotas = self.claims, Counter(self.quotas)
+        other_counts = claims.count_by_pool(
+            node
+            for node in (*victims.kill_times_s, *fallback_nodes)
+            if node.is_usable and node.owner not in self.ledger.preemptible_jobs
+        )
+        count = self.node_count - len(self._kill_times_s) - (other_counts & quotas).total()
+        missing_count = self._count_missing_nodes()
+        for job in select_jobs(self.ledger, claims, quotas - other_counts, count) if count > 0 else ():
+            self._take_job_nodes(job, sorted(job.nodes.values(), key=lambda n: n.demand_id != self.demand.id))
+        return self._count_missing_nodes() < missing_count
 
     def _take_ending_nodes(self, kill_times_s: dict[Node, float]) -> bool:
         """Take firm nodes that end before these victims would be killed, and return True if any is."""

@@ -56,7 +56,8 @@ class ShiftableTimeline(ChargedTimeline):
                     break
                 if allowance[target] and target.health == "usable" and target not in excluded_pools:
                     apply = functools.partial(self._shift_floor, pilot, source, target)
-                    yield _Move(target, min(kept_count, allowance[target]), now_s, pilot.end_time_s, apply)
+                    end_time_s = min(pilot.end_time_s, target.maintenance_time_s)
+                    yield _Move(target, min(kept_count, allowance[target]), now_s, end_time_s, apply)
         bookings = [
             booking
             for booking in self.bookings
@@ -186,7 +187,7 @@ class ShiftableTimeline(ChargedTimeline):
             losses: Counter[Pilot] = Counter()  # Of the allowance in `pools`, if it released all other nodes.
             for pilot, count in held_counts.items():
                 allowed_count = sum(self.allowances[pilot].get(pool, 0) for pool in pools)
-                losses[pilot] = allowed_count - max(0, count - pilot.record.spec.min_nodes)
+                losses[pilot] = allowed_count - max(0, count - pilot.min_reclaimable_count)
             interval = booking.start_time_s, booking.end_time_s
             if losses.total() > sum(self.count_by_pool(pools, *interval, losses.total()).values()):
                 pinned_pilots.update(+losses)
@@ -262,5 +263,5 @@ class ShiftableTimeline(ChargedTimeline):
             allowance[pool] = allowance.get(pool, 0) + change
             self._available_counts[pool] += change
             released_counts.setdefault(pool, StepFunction()).add_value(
-                self._get_end_time(pilot), math.inf, -change
+                self._get_release_time(pilot, pool), math.inf, -change
             )

@@ -1,5 +1,6 @@
 """How many nodes of each pool a class of demands can get at each time, less what the plan has booked."""
 
+import contextlib
 import functools
 import itertools
 import math
@@ -13,18 +14,26 @@ from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Fenced
 from nodelease.scheduler.planning.availability import Group, Status
 from nodelease.scheduler.planning.bookings import Booking, StepFunction
+from nodelease.scheduler.planning.constraints import find_opening
 from nodelease.scheduler.planning.demands import Demand, create_growth_demand
 from nodelease.scheduler.planning.floors import compute_floors
 from nodelease.scheduler.planning.lateness import get_last_late_cutoff, get_slow_time, is_late
 from nodelease.scheduler.planning.pools import Partition, Pool, PoolCounts
 
 ENDING_TOLERANCE_S = 0.25  # The nodes of one owner report its end one after another.
+_SPARED_JOB = Demand("spared_job", "entry")
+_MAINTENANCE = Demand("a maintenance window", "drain")
 _Subset = tuple[Pool, dict[Node, None]]
 
 
 class Timeline:
     """With `is_urgent`, a pilot keeps its `min_nodes`. Otherwise it keeps its `nodes`, and gets back those
-    that name it as their preferred pilot. `end_times_s` replaces the end times of these owners.
+    that name it as their preferred pilot. Preemptible jobs yield only with `is_urgent`.
+
+    `end_times_s` replaces the end times of these owners.
+
+    Maintenance windows are booked only with `is_urgent`: all that is firm must fit there, and a pilot's other
+    nodes need not outlast one.
     """
 
     def __init__(
@@ -35,22 +44,33 @@ class Timeline:
         groups = ledger.availability.groups
         totals = ledger.availability.all_nodes.count_by_pool(partition)
         self.totals = {pool: totals[pool] for pool in sorted(totals, key=lambda pool: pool.contention)}
-        self.unowned_counts: Counter[Pool] = Counter()
-        for group, nodes in itertools.chain(groups["clean"].items(), groups["emptying"].items()):
-            if group.end_time_s == -math.inf and (is_urgent or group.preferred_pilot is None):
+        self.unowned_counts = ledger.availability.unowned_counter.count_by_pool(partition)
+        for group, nodes in () if is_urgent else (*groups["clean"].items(), *groups["emptying"].items()):
+            if group.end_time_s == -math.inf and group.preferred_pilot is not None:
                 for pool, count in nodes.count_by_pool(partition).items():
-                    self.unowned_counts[pool] += count
+                    self.unowned_counts[pool] -= count
         self._available_counts = ledger.availability.reclaimable_counter.count_by_pool(partition)
         self._available_counts.update(self.unowned_counts)
+        self._preemptible_groups = {
+            group: nodes.count_by_pool(partition)
+            for group, nodes in (groups["firm"].items() if is_urgent and ledger.preemptible_jobs else ())
+            if group.owner in ledger.preemptible_jobs and self.get_available_time(group) > ledger.now_s
+        }
+        self.preemptible_counts = Counter[Pool]()
+        for counts in self._preemptible_groups.values():
+            self.preemptible_counts.update(counts)
+        self._available_counts.update(self.preemptible_counts)
         # By pool: the pilots whose allowance could be in other pools, each with its node count there.
         self._divided_pilots: dict[Pool, list[tuple[Pilot, int]]] = defaultdict(list)
         self._floor_allowances: dict[Pilot, PoolCounts] = {}  # Of the pilots that keep some nodes.
         floors = compute_floors(ledger, partition, self._available_counts) if is_urgent else {}
         for pilot in floors if is_urgent else ledger.running_pilots.values():
-            if floor := floors[pilot] if is_urgent else pilot.record.spec.nodes:
+            if (
+                floor := floors[pilot] if is_urgent else pilot.record.spec.nodes - pilot.urgent_node_count
+            ) > 0:
                 counts = self._count_reclaimable_nodes(pilot)
                 allowance = self._floor_allowances[pilot] = _subtract_floor(
-                    counts, floor, self._list_useless_pools(pilot, counts)
+                    counts, floor, self._list_useless_pools(pilot, counts), is_urgent=is_urgent
                 )
                 for pool, count in counts.items():
                     self._available_counts[pool] -= count - allowance.get(pool, 0)
@@ -59,6 +79,9 @@ class Timeline:
         self._available_subsets: dict[tuple[Status, float], list[_Subset]] = {}
         self._booked_counts: dict[Pool, StepFunction] = defaultdict(StepFunction)
         self.bookings: dict[Booking, None] = {}
+        for pool, count in self.totals.items() if is_urgent else ():
+            for window in pool.windows:
+                self.add_booking(Booking(_MAINTENANCE, window.start_time_s, window.end_time_s, {pool: count}))
 
     @functools.cached_property
     def allowances(self) -> dict[Pilot, PoolCounts]:
@@ -88,12 +111,17 @@ class Timeline:
         """Return when the nodes of `group` are available without a reclaim."""
         if group.status == "reclaimable":
             return self._get_end_time(self._ledger.pilots[(group.owner or "").removeprefix("pilot:")])
-        time_s = self._round_end_time(
-            min(group.end_time_s, self._end_times_s.get(group.owner or "", math.inf))
-        )
-        if group.preferred_pilot is not None and not self.is_urgent:
-            time_s = max(time_s, self._get_end_time(self._ledger.pilots[group.preferred_pilot]))
-        return time_s
+        end_time_s = self._get_group_end_time(group.owner, group.end_time_s)
+        return max(end_time_s, self._get_return_time(group.preferred_pilot))
+
+    def _get_group_end_time(self, owner: str | None, end_time_s: float) -> float:
+        return self._round_end_time(min(end_time_s, self._end_times_s.get(owner or "", math.inf)))
+
+    def _get_return_time(self, preferred_pilot: str | None) -> float:
+        """Return until when that pilot keeps a node that it gets back."""
+        if preferred_pilot is None or self.is_urgent:
+            return -math.inf
+        return self._get_end_time(self._ledger.pilots[preferred_pilot])
 
     def list_available_subsets(self, status: Status, time_s: float) -> list[_Subset]:
         """Return the nodes that need no reclaim at `time_s`, the scarce ones last. A plan sorts them once."""
@@ -115,6 +143,14 @@ class Timeline:
                 )
                 for kind, members in nodes.by_kind.items()
             ]
+            if status == "reclaimable" and self._ledger.maintenance:
+                subsets += (
+                    (kind, kind.windows[0].start_time_s, members)
+                    for group, nodes in self._ledger.availability.groups[status].items()
+                    if self.get_available_time(group) > time_s
+                    for kind, members in nodes.by_kind.items()
+                    if kind.windows and kind.windows[0].start_time_s <= time_s
+                )
             pools = {kind: self.partition[kind] for kind in {subset[0] for subset in subsets}}
             ranks = {kind: (pool.contention, kind.scarcity) for kind, pool in pools.items()}
             subsets.sort(key=lambda subset: (ranks[subset[0]], subset[1]))
@@ -128,20 +164,30 @@ class Timeline:
     def _get_end_time(self, pilot: Pilot) -> float:
         return self._round_end_time(pilot.end_time_s)
 
+    def _get_release_time(self, pilot: Pilot, pool: Pool) -> float:
+        """Return when the pilot's floor on `pool` ends. After a window, only a minimum precedes the queue."""
+        return min(self._get_end_time(pilot), math.inf if self.is_urgent else pool.maintenance_time_s)
+
     @functools.cached_property
     def _released_counts(self) -> dict[Pool, StepFunction]:
         """The nodes that have become available by each time. Most urgent requests need none of them."""
-        availability = self._ledger.availability
-        releases: dict[Pool, Counter[float]] = defaultdict(Counter)
+        releases: dict[Pool, dict[float, int]] = defaultdict(lambda: defaultdict(int))
+        get_end_time = functools.cache(self._get_group_end_time)
+        get_return_time = functools.cache(self._get_return_time)
         for status in ("clean", "emptying", "firm"):
-            for group, nodes in availability.groups[status].items():
-                if (time_s := self.get_available_time(group)) > -math.inf:
-                    for pool, count in nodes.count_by_pool(self.partition).items():
-                        releases[pool][time_s] += count
+            for group, nodes in self._ledger.availability.groups[status].items():
+                time_s = max(
+                    get_end_time(group.owner, group.end_time_s), get_return_time(group.preferred_pilot)
+                )
+                if time_s > -math.inf and not (
+                    self._preemptible_groups and group in self._preemptible_groups
+                ):
+                    for kind, members in nodes.by_kind.items():
+                        releases[self.partition[kind]][time_s] += len(members)
         for pilot, allowance in self._floor_allowances.items():
             for pool, count in self._count_reclaimable_nodes(pilot).items():
                 if count > allowance.get(pool, 0):
-                    releases[pool][self._get_end_time(pilot)] += count - allowance.get(pool, 0)
+                    releases[pool][self._get_release_time(pilot, pool)] += count - allowance.get(pool, 0)
         return {pool: StepFunction(increments) for pool, increments in releases.items()}
 
     def count_released_nodes(self, pool: Pool, time_s: float) -> int:
@@ -196,7 +242,15 @@ class Timeline:
 
     def count_possible_nodes(self, demand: Demand, start_time_s: float) -> int:
         """Return how many nodes `demand` could get if every owner ended and every lost node rejoined."""
-        totals = {pool: self.totals[pool] for pool in self.list_pools(demand, start_time_s, with_lost=True)}
+        totals = {
+            pool: self.totals[pool]
+            for pool in self.list_pools(demand, start_time_s, with_lost=True)
+            if not pool.windows
+            or find_opening(pool.windows, start_time_s, demand.duration_s) <= demand.cutoff_time_s
+        }
+        if (run := self._ledger.runs.get(demand.id)) and run.pilot:  # A resize needs further nodes.
+            nodes = (node for request in run.pilot.requests.values() for node in request.nodes.values())
+            totals = Counter(totals) - self._count_by_pool(nodes)
         return max(
             (sum(counts.values()) for counts in self.partition.split_by_label(demand, totals)), default=0
         )
@@ -224,8 +278,8 @@ class Timeline:
 
         That exceeds the sum of the interval's `free_counts` if pools have their minima at different times.
         """
-        pools, count = self.list_all_pools(with_lost=with_lost), sum(free_counts.values())
-        if count >= limit or len(pools) == 1:
+        count = sum(free_counts.values())
+        if count >= limit or len(pools := self.list_all_pools(with_lost=with_lost)) == 1:
             return count
         counts = list(self.iterate_total_counts(pools, start_time_s, end_time_s))
         return min(counts) if len(counts) > 1 else count
@@ -288,14 +342,17 @@ class Timeline:
                 return min(node_count, sum(min(count, limits.get(pool, 0)) for pool, count in counts.items()))
 
             timely_counts = {
-                pool: self.count_capacity([pool], demand.cutoff_time_s) - late_counts[pool]
+                pool: min(count, self.count_capacity([pool], demand.cutoff_time_s) - late_counts[pool])
                 if late_counts[pool]
                 else count
                 for pool, count in counts.items()
             }
             is_prompt = count_nodes(prompt_counts) == node_count
             others = map(count_nodes, (unowned_counts, present_counts))
-            return count_nodes(counts), count_nodes(timely_counts), is_prompt, *others
+            job_counts = self.preemptible_counts
+            spared_counts = Counter(timely_counts) - job_counts if job_counts else timely_counts
+            firsts = map(count_nodes, (counts, timely_counts, spared_counts))
+            return *firsts, is_prompt, *others
 
         return max(self.partition.split_by_label(demand, free_counts), key=rank_alternative, default={})
 
@@ -339,6 +396,19 @@ class Timeline:
             }
         )
 
+    @contextlib.contextmanager
+    def spare_jobs(self) -> Iterator[None]:
+        """Meanwhile, the nodes of preemptible jobs are not free until those end."""
+        bookings = [
+            self.add_booking(Booking(_SPARED_JOB, self._ledger.now_s, self.get_available_time(group), counts))
+            for group, counts in self._preemptible_groups.items()
+        ]
+        preemptible_counts, self.preemptible_counts = self.preemptible_counts, Counter()
+        yield
+        self.preemptible_counts = preemptible_counts
+        for booking in bookings:
+            self.remove_booking(booking)
+
     def add_booking(self, booking: Booking) -> Booking:
         self.bookings[booking] = None
         self._change_counts(booking, 1)
@@ -353,15 +423,26 @@ class Timeline:
             self._booked_counts[pool].add_value(booking.start_time_s, booking.end_time_s, sign * count)
 
 
-def _subtract_floor(counts: PoolCounts, floor: int, useless_pools: list[Pool]) -> PoolCounts:
-    """A pilot keeps `floor` usable nodes: those that it can use, and the most important demands cannot."""
+def _subtract_floor(
+    counts: PoolCounts, floor: int, useless_pools: list[Pool], *, is_urgent: bool
+) -> PoolCounts:
+    """A pilot keeps `floor` usable nodes: those that it can use, and the most important demands cannot.
+
+    It prefers those that last longest, since its floor moves there when a maintenance window starts.
+    """
+
+    def rank_pool(pool: Pool) -> tuple[object, ...]:
+        lifetime_rank = -pool.maintenance_time_s
+        return (
+            pool.contention[0],
+            pool in useless_pools,
+            is_urgent or lifetime_rank,
+            pool.matches,
+            lifetime_rank,
+        )
+
     allowance = {}
-    pools = (
-        sorted(counts, key=lambda pool: (pool.contention[0], pool in useless_pools, pool.matches))
-        if len(counts) > 1
-        else counts
-    )
-    for pool in pools:
+    for pool in sorted(counts, key=rank_pool) if len(counts) > 1 else counts:
         kept_count = min(floor, counts[pool])
         floor -= kept_count
         if counts[pool] > kept_count:

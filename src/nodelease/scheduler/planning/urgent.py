@@ -5,7 +5,6 @@ import itertools
 import math
 from collections import Counter
 
-from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Reclaiming
 from nodelease.scheduler.planning.admission import UrgentSchedule
@@ -31,6 +30,7 @@ class RequestPlanner:
         self._timeline, self._claims = schedule.timeline, schedule.claims
         # What waiting requests keep from jobs and loans. These can overlap each other and other bookings.
         self._holds: list[Booking] = []
+        self._due_assignments: list[tuple[Assignment, PoolCounts]] = []  # With the quotas of each.
 
     def _list_bookings(self, *, is_distant: bool) -> list[Booking]:
         horizon_s = self._now_s + MAX_IDLE_HOLD_S
@@ -96,22 +96,30 @@ class RequestPlanner:
         for booking in self._holds:
             self._timeline.remove_booking(booking)
         for booking in self._list_bookings(is_distant=True):
-            counted_nodes += self._assign_nodes(booking, is_distant=True)
+            self._assign_nodes(booking, is_distant=True)
+            counted_nodes += self._plan.assignments[booking.demand.id].counted_nodes
             self._plan.limit_validity(booking.demand, self._now_s, booking.start_time_s - MAX_IDLE_HOLD_S)
         for node in counted_nodes:
             if node.loan is None:  # An extension of a loan would cost the request a victim.
                 self._claims.remove_node(node)
         self._add_holds()
 
-    def _assign_nodes(self, booking: Booking, *, is_distant: bool) -> list[Node]:
-        """Return the nodes that a distant request counts on, but does not hold."""
+    def withhold_substitutes(self) -> None:
+        """Postpone one new offer for each node of a request that is still emptying, and may prove slow."""
+        nodes = [node for node in self._plan.offers if node.offer is None and node.owner is None]
+        for assignment, quotas in self._due_assignments if nodes else ():
+            count = assignment.node_count - sum(node.is_clean for node in assignment.kill_times_s)
+            substitutes = (n for n in nodes if n in self._plan.offers and self._claims.get_pool(n) in quotas)
+            for node in itertools.islice(substitutes, max(0, count)):
+                del self._plan.offers[node]
+
+    def _assign_nodes(self, booking: Booking, *, is_distant: bool) -> None:
         demand, plan = booking.demand, self._plan
         count = self._schedule.get_node_count(booking)
         plan.limit_validity(demand, self._now_s, demand.cutoff_time_s)
         if demand.is_held:
             plan.assignments[demand.id] = Assignment(demand, plan.partition, booking.start_time_s)
-            return []
-        counted_nodes: list[Node] = []
+            return
         self._timeline.remove_booking(booking)
         if self._ledger.reservations:
             self._free_idle_nodes(booking, count)
@@ -119,20 +127,20 @@ class RequestPlanner:
             selector = self._create_selector(booking, count)
         quotas = dict(selector.quotas)
         if is_distant:
-            assignment, counted_nodes = selector.select_victims_only()
+            assignment = selector.select_victims_only()
         else:
             assignment = selector.select_nodes(may_reclaim=self._may_reclaim(demand))
         taken_counts = Counter(quotas) - Counter(selector.quotas)
         booking.counts = distribute_nodes(quotas, max(booking.node_count, taken_counts.total()), taken_counts)
-        booking.fixed_counts = taken_counts - self._claims.count_by_pool(counted_nodes)
+        booking.fixed_counts = taken_counts - self._claims.count_by_pool(assignment.counted_nodes)
         self._timeline.add_booking(booking)
         if booking.start_time_s <= self._now_s:
             # A new leader does not settle for fewer nodes before it has heard from all.
             is_informed = not self._ledger.count_unreported_nodes()
             assignment.commit_node_count = count if is_informed else demand.node_count
             assignment.scarce_node_count = self._timeline.charges.get_excess_count(demand)
+            self._due_assignments.append((assignment, quotas))
         assignment.node_count, plan.assignments[demand.id] = count, assignment
-        return counted_nodes
 
     def _may_reclaim(self, demand: Demand) -> bool:
         report_time_s = self._ledger.elected_time_s + IDLE_REPORT_WAIT_S
@@ -289,7 +297,7 @@ class RequestPlanner:
         if needs_lost_nodes:
             time_s = max(time_s, demand.rejoin_time_s)
         if ledger.count_unreported_nodes():  # A new leader waits while first reports arrive.
-            time_s = max(time_s, ledger.first_report_time_s + ledger.timeouts.substitution_timeout_s)
+            time_s = max(time_s, ledger.liveness.first_report_time_s + ledger.timeouts.substitution_timeout_s)
         return min(time_s, demand.cutoff_time_s)
 
     def _keep_previous_nodes(self, demand: Demand, start_time_s: float, *, with_victims: bool) -> None:

@@ -37,6 +37,7 @@ class _Tally:
     fair_count: float
     count: int = 0
     counts: PoolCounts = field(default_factory=dict)
+    indexes: list[int] = field(default_factory=list)  # Of those nodes in the search's costs.
 
 
 def compute_kill_time(now_s: float, kill_time_s: float, latest_s: float, notice_s: float) -> float:
@@ -96,6 +97,13 @@ class VictimSearch:
             return victims
         return _prefer_earlier(victims, self._select_at(best.planned_time_s))
 
+    def list_candidates(self, count: int, time_s: float, latest_time_s: float) -> tuple[Integers, Floats]:
+        """Return the ids and costs of the nodes whose notice allows a kill at `time_s`."""
+        self._count, self._latest_time_s = count, latest_time_s
+        is_timely = (self._get_kill_times(time_s) <= time_s)[self._columns.owner_ids]
+        ids = np.flatnonzero(self._is_candidate & is_timely)
+        return ids, self._compute_costs(ids, time_s)
+
     def _select_at(self, time_s: float) -> Victims:
         costs = self._compute_costs(slice(None), time_s)
         np.putmask(costs, ~self._is_candidate, math.inf)
@@ -150,6 +158,7 @@ class VictimSearch:
         owner_ids = columns.owner_ids if ids is None else columns.owner_ids[ids]
         kind_ids = columns.kind_ids if ids is None else columns.kind_ids[ids]
         tallies: dict[int, _Tally | None] = {}
+        picking_tallies: list[_Tally] = []  # By their cheapest node.
         quotas = [math.ceil(self._quotas.get(pool, 0) / scale) for pool in self._pools]
         count, picked = math.ceil(self._count / scale), list[int]()
 
@@ -172,6 +181,9 @@ class VictimSearch:
                     tally.count, tally.counts[pool] = tally.count + 1, pool_count + 1
                     quotas[pool_id] -= 1
                     picked.append(index)
+                    if not tally.indexes:
+                        picking_tallies.append(tally)
+                    tally.indexes.append(index)
                     if len(picked) == count:
                         return
 
@@ -193,7 +205,8 @@ class VictimSearch:
                     is_full |= (np.array(quotas) <= 0)[self._pool_ids][kind_ids]
                     unread_costs = np.where(is_full, math.inf, unread_costs)
                     unread_costs[batch] = math.inf
-        indexes = np.array(picked, np.intp)
+        # A pilot's victims are adjacent, so that each later pass handles them as one set.
+        indexes = np.array([index for tally in picking_tallies for index in tally.indexes], np.intp)
         victims = self._sum_costs(indexes if ids is None else ids[indexes], costs[indexes], time_s, scale)
         victims.counts = {tally.source.pilot: tally.counts for tally in tallies.values() if tally}
         return victims

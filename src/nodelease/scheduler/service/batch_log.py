@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from nodelease.protocol.history import AUDIT_PREFIX
 from nodelease.scheduler.records import CALL_PREFIX, CHECKPOINT_KEY, LEDGER_PREFIX
 
 BATCH_PREFIX = f"{LEDGER_PREFIX}batches/"
@@ -74,8 +75,8 @@ class BatchLog:
         """Return what to put and to delete in the store, for these changes of the records' keys."""
         changes: Changes = dict.fromkeys(deleted_keys)
         changes |= puts
-        # The checkpoint and the receipts of calls are read by their keys, so no batch may hide them.
-        own_keys = [key for key in changes if key.startswith((CHECKPOINT_KEY, CALL_PREFIX))]
+        # The checkpoint, receipts and audit entries are read by their keys, so no batch may hide them.
+        own_keys = [key for key in changes if key.startswith((CHECKPOINT_KEY, CALL_PREFIX, AUDIT_PREFIX))]
         own_changes = {key: changes.pop(key) for key in own_keys}
         deletes = [key for key in changes if key in self._unbatched_keys]
         deletes += [key for key, value in own_changes.items() if value is None]

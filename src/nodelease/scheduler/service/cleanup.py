@@ -97,7 +97,7 @@ async def apply_retention(leader: Leader, config: SiteConfig) -> None:
     while True:
         delete_expired_pilots(ledger)
         leader.request_step()
-        retention_s = config.policy.run_log_retention_s
+        retention_s = ledger.policy.run_log_retention_s
         interval_s = min(EXPIRY_INTERVAL_S, retention_s or math.inf)
         if retention_s and (deletion is None or deletion.done()):
             # The logs of a run stay for the whole retention after its end, however early they were written.

@@ -3,13 +3,14 @@
 `Leader` runs them on asyncio, and the fault simulator on virtual time.
 """
 
+import logging
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.core import Output, Scheduler
-from nodelease.scheduler.records import FORMAT_VERSION
+from nodelease.scheduler.records import FORMAT_VERSION, ShareRecord
 from nodelease.scheduler.service.batch_log import BatchLog
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.ledger_codec import LedgerCodec
@@ -18,6 +19,10 @@ from nodelease.scheduler.service.standby import Standby
 HEARTBEATS_PER_TIMEOUT = 10
 MIN_STEP_DELAY_S = 0.001
 BACKLOG_READ_S = 0.01
+LARGE_COMMIT_BYTES = 2 * 2**20  # About 30,000 nodes.
+MIN_LOGGED_STEP_S = 0.25
+
+_logger = logging.getLogger(__name__)
 
 
 class ResignationError(UnavailableError):
@@ -34,8 +39,10 @@ class LeaderDriver(ABC):
         self._read_clock_s = read_clock_s
         self._heartbeat_interval_s = config.timeouts.leader_timeout_s / HEARTBEATS_PER_TIMEOUT
         self._confirmed_at_s = read_clock_s()  # The start of the latest successful commit.
-        self._has_ended = False
+        self._has_ended, self._step_allowance_s = False, 0.0
         self._resignation_cause: str | None = None
+        # A `ShareRecord` tells each later leader that all replicas are upgraded, even if one is down then.
+        self._has_share_record = False
         self.successor = ""  # After a resignation. If it is empty, any follower succeeds.
         self._commit_callbacks: list[Callable[[], None]] = []
 
@@ -54,13 +61,16 @@ class LeaderDriver(ABC):
 
     @property
     def has_authority(self) -> bool:
-        """False once another replica may have been leading for so long that a lease renewal is unsafe."""
-        self._has_ended |= self._read_clock_s() > self.authority_end_s
+        """False once this leader has gone without a commit for longer than any step can explain.
+
+        After `authority_end_s` no table renews a lease, and the output of a step waits for a commit.
+        """
+        self._has_ended |= self._read_clock_s() > self.authority_end_s + self._step_allowance_s
         return not self._has_ended
 
     @property
     def authority_end_s(self) -> float:
-        """When `has_authority` ends unless a commit follows, on this machine's clock."""
+        """Until when a lease renewal is safe unless a commit follows, on this machine's clock."""
         return self._confirmed_at_s + self._config.timeouts.authority_timeout_s
 
     def resign(self, cause: str, successor: str = "") -> None:
@@ -83,6 +93,8 @@ class LeaderDriver(ABC):
         records, clock = standby.list_records(self.codec), self.clock
         standby.batch_log.start_term(term)
         standby.node_sets.start_term(term)
+        self._has_share_record = ShareRecord in map(type, records)
+        standby.node_sets.is_enabled |= self._has_share_record or not (records or standby.node_index.nodes)
         self.apply_format_versions({})
         self.scheduler = Scheduler(
             self._config,
@@ -99,10 +111,19 @@ class LeaderDriver(ABC):
         try:
             while self.has_authority:
                 started_at_s = self._read_clock_s()
+                node_count = len(self.scheduler.ledger.nodes)
+                self._step_allowance_s = self._config.timeouts.compute_step_allowance_s(node_count)
                 callbacks, self._commit_callbacks = self._commit_callbacks, []
+                self._store_upgrade()
                 output = self.scheduler.run_step(self.clock.read_time_s())
                 needs_commit = bool(callbacks) or self._get_heartbeat_delay_s() <= 0
+                computed_at_s = self._read_clock_s()
                 await self._publish_output(output, deliver, needs_commit=needs_commit)
+                if (duration_s := self._read_clock_s() - started_at_s) >= MIN_LOGGED_STEP_S:
+                    details = duration_s, computed_at_s - started_at_s, len(output.nodes)
+                    _logger.info(
+                        "a step took %.3f s, of which %.3f s preceded its commit of %d nodes", *details
+                    )
                 for callback in callbacks:
                     callback()
                 timer_delay_s = self.scheduler.get_next_step_time() - self.clock.read_time_s()
@@ -117,6 +138,13 @@ class LeaderDriver(ABC):
         finally:
             self._has_ended = True
 
+    def _store_upgrade(self) -> None:
+        ledger = self.scheduler.ledger
+        ledger.accounting.can_store_shares = self.codec.node_sets.is_enabled
+        if self.codec.node_sets.is_enabled and not self._has_share_record:
+            ledger.save(ledger.accounting.shares)
+            self._has_share_record = True
+
     async def _read_backlog(self) -> None:
         """Let waiting messages precede the timers, so that a pause of this process is no peer's silence."""
         end_s = self._read_clock_s() + BACKLOG_READ_S
@@ -129,12 +157,19 @@ class LeaderDriver(ABC):
     async def _publish_output(
         self, output: Output, deliver: Callable[[Output], None], *, needs_commit: bool
     ) -> None:
+        """Heartbeats enclose a large commit, so that it shares no `authority_timeout_s` with a long step."""
+        is_large = False
         if output.records or output.nodes or output.deleted_keys or needs_commit:
             changes = self.codec.encode_changes(output.records, output.deleted_keys, output.nodes)
             if probes := output.take_probes():
                 deliver(probes)
-            await self._commit(*self.batch_log.encode_changes(*changes))
+            puts, deleted_keys = self.batch_log.encode_changes(*changes)
+            if is_large := sum(map(len, puts.values())) >= LARGE_COMMIT_BYTES:
+                await self._commit({}, [])
+            await self._commit(puts, deleted_keys)
         deliver(output)
+        if is_large:
+            await self._commit({}, [])
 
     async def _commit(self, puts: dict[str, bytes], deleted_keys: list[str]) -> None:
         started_at_s, timeout_s = self._read_clock_s(), self._config.timeouts.authority_timeout_s

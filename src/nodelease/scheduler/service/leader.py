@@ -10,10 +10,11 @@ from functools import partial
 from weakref import WeakValueDictionary
 
 from nodelease.config import SiteConfig
-from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.clock import measure_offset_s, read_clock_s
 from nodelease.protocol.errors import UnavailableError
 from nodelease.protocol.identifiers import OwnerKind
 from nodelease.scheduler.core import Output
+from nodelease.scheduler.event_time import record_failover_shift
 from nodelease.scheduler.owners.run_history import find_user_run
 from nodelease.scheduler.records import EventRecord
 from nodelease.scheduler.service.call_receipts import CallReceipts
@@ -76,6 +77,7 @@ class Leader(LeaderDriver):
             catch_up.cancel()
         caught_up_at_s = read_clock_s()
         self._load_ledger(self._writer.term, catch_up.result())
+        record_failover_shift(self.scheduler.ledger, self.create_view().unix_offset_s)
         durations_s = {
             "commit_s": round(committed_at_s - started_at_s, 3),
             "catch_up_s": round(caught_up_at_s - committed_at_s, 3),
@@ -102,7 +104,7 @@ class Leader(LeaderDriver):
                         waiter.set_exception(UnavailableError("this replica is no longer the leader"))
 
     def create_view(self) -> LedgerView:
-        return LedgerView(self.scheduler.ledger, time.time() - self.clock.read_time_s())
+        return LedgerView(self.scheduler.ledger, measure_offset_s(time.time, self.clock.read_time_s))
 
     def get_command_quota(self, kind: OwnerKind) -> CommandQuota:
         if kind not in self._command_quotas:

@@ -93,7 +93,7 @@ class LeadershipDriver(ABC):
         if (leader := self._peers.leader) is not None and leader.has_authority:
             decision.set_role("leader")
             leader.apply_format_versions(decision.get_format_versions(now_s))
-            if leader.scheduler.ledger.isolation_check is not None:
+            if leader.scheduler.ledger.liveness.isolation_check is not None:
                 decision.record_stalled_request(now_s)
         else:
             decision.set_role("candidate" if leader is None and self._can_lead() else "unready")

@@ -103,10 +103,10 @@ class NodeSetLog:
             self._descriptions.pop(name, None)
             self._move_nodes([name], None)
         records: list[Record] = []
-        for node in nodes:
-            if not self.is_enabled or self._descriptions.get(node.name) is not node.description:
-                self._descriptions[node.name] = node.description
-                records.append(build_record(node))
+        get_description = self._descriptions.get
+        for node in [n for n in nodes if get_description(n.name) is not n.description or not self.is_enabled]:
+            self._descriptions[node.name] = node.description
+            records.append(build_record(node))
         records += map(self._add_set, _group_nodes(nodes) if self.is_enabled else ())
         empty_keys = []
         for node_set in self._shrunken_sets:
@@ -135,12 +135,15 @@ class NodeSetLog:
         return record
 
     def _move_nodes(self, names: Collection[str], node_set: _NodeSet | None) -> None:
-        for previous in filter(None, map(self._sets_by_name.pop, names, itertools.repeat(None))):
-            previous.node_count -= 1
-            self._shrunken_sets[previous] = None
+        for previous, members in itertools.groupby(map(self._sets_by_name.get, names)):
+            if previous is not None:
+                previous.node_count -= len(list(members))
+                self._shrunken_sets[previous] = None
         if node_set is not None:
             node_set.node_count = len(names)
-            self._sets_by_name |= dict.fromkeys(names, node_set)
+            self._sets_by_name.update(zip(names, itertools.repeat(node_set)))
+        for name in () if node_set else names:
+            self._sets_by_name.pop(name, None)
 
     def _list_current_names(self, node_set: _NodeSet) -> list[str]:
         names = node_set.record.names if node_set.node_count else ()

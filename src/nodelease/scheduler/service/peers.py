@@ -16,6 +16,8 @@ from nodelease.protocol.node import (
     RenewNode,
 )
 from nodelease.protocol.service_host import PilotProcess, ServiceHello, ServiceToScheduler
+from nodelease.protocol.upgrades import is_outdated_agent
+from nodelease.protocol.version import FEATURE_LEVEL
 from nodelease.scheduler.agents.messages import AgentMessage, Authority, GrantFields, SetTerms
 from nodelease.scheduler.agents.table import ANNOUNCEMENT_INTERVAL_S, NO_AUTHORITY
 from nodelease.scheduler.core import Output
@@ -28,7 +30,7 @@ from nodelease.scheduler.service.read_limits import (
     create_agent_handler,
 )
 from nodelease.scheduler.service.standby import Standby
-from nodelease.scheduler.service.table_links import AgentConnection, LocalTable, TableLink
+from nodelease.scheduler.service.table_links import AgentConnection, CallSoon, LocalTable, TableLink
 from nodelease.transport.connection import Handler, PeerConnection
 from nodelease.transport.leader_link import Hello
 from nodelease.transport.tls import Identity
@@ -48,13 +50,13 @@ PeerKey = tuple[str, str]  # (role, name)
 
 
 class Peers:
-    def __init__(self, clock: ClusterClock) -> None:
+    def __init__(self, clock: ClusterClock, call_soon: CallSoon | None = None) -> None:
         self._clock = clock
         self.unacknowledged_connections: set[PeerConnection] = set()  # Of `PeerSurvey`'s probes.
         self.on_isolation_check: Callable[[], None] = lambda: None  # Called after each step during one.
         # Of pilots and service hosts, the oldest first.
         self._announced_times_s: OrderedDict[PeerConnection, float] = OrderedDict()
-        self._local_table = LocalTable(self, clock.read_clock_s)
+        self._local_table = LocalTable(self, clock.read_clock_s, call_soon)
         self._links = [self._local_table.link]
         self._authority = NO_AUTHORITY
         self._unannounced_names: list[str] = []  # Of the agents that were just greeted.
@@ -62,6 +64,7 @@ class Peers:
         self._hellos: dict[PeerConnection, Hello] = {}
         self._agent_hellos: dict[str, AgentHello] = {}  # By name.
         self._other_hellos: dict[PeerConnection, Hello] = {}
+        self.outdated_names: dict[str, set[str]] = {"agent": set(), "service": set()}  # Connected, by role.
         self._standby: Standby | None = None
         self._ungreeted: dict[PeerConnection, Hello] = {}  # The leader has not had these hellos yet.
         self._greeting_order: Iterator[PeerConnection | None] = iter(())
@@ -147,7 +150,7 @@ class Peers:
         yield from (self._agents.get(name) for name in names)
         yield from list(self._other_hellos)
         yield from (self._agents.get(name) for run in runs for name in list(run.nodes))
-        yield from (self._agents.get(name) for name in sorted(ledger.unreported_names))
+        yield from (self._agents.get(name) for name in sorted(ledger.liveness.unreported_names))
         yield from list(self._ungreeted)
 
     def _greet_next_peers(self, leader: LeaderDriver) -> None:
@@ -189,7 +192,7 @@ class Peers:
         if self._leader is None:
             return
         ledger = self._leader.scheduler.ledger
-        if ledger.isolation_check is not None:
+        if ledger.liveness.isolation_check is not None:
             self.on_isolation_check()
         for terms in output.terms:
             if self._ungreeted and isinstance(terms.message, Probe) and terms.message.program_query:
@@ -279,6 +282,8 @@ class Peers:
                 previous.close()
             self._clock.record_hello(message, connection.created_at_s)
             self._hellos[connection] = message
+            if _is_outdated(message):
+                self.outdated_names[connection.peer.role].add(connection.peer.name)
             self._connections[_get_key(connection, message)] = connection
             if isinstance(message, AgentHello):
                 self._agent_hellos[connection.peer.name] = message
@@ -295,7 +300,9 @@ class Peers:
         elif connection not in self._ungreeted:  # Otherwise the peer reports again after the announcement.
             self._dispatch_message(connection, hello, message)
 
-    def handle_agent_messages(self, names: list[str], message: AgentMessage, expired_epoch: int) -> None:
+    def handle_agent_messages(
+        self, names: list[str], message: AgentMessage, expired_epoch: int, variants: dict[str, NodeReport]
+    ) -> None:
         if isinstance(message, ProbeUnacknowledged) and message.nonce < 0:
             self.unacknowledged_connections.update(self._agents[name] for name in names)
         elif leader := self._get_leader_of(
@@ -303,7 +310,9 @@ class Peers:
         ):
             if not isinstance(message, NodeReport):  # A table forwards no report before the announcement.
                 names = [name for name in names if self._agents[name] not in self._ungreeted]
-            leader.scheduler.handle_agent_messages(names, message, self._clock.read_time_s(), expired_epoch)
+            leader.scheduler.handle_agent_messages(
+                names, message, self._clock.read_time_s(), expired_epoch, variants
+            )
             _request_pending_step(leader)
 
     def handle_heartbeats(self, names: list[str], term: int) -> None:
@@ -321,6 +330,8 @@ class Peers:
         if (hello := self._hellos.pop(connection, None)) is not None:
             self._announced_times_s.pop(connection, None)
             del self._connections[_get_key(connection, hello)]
+            if _is_outdated(hello):
+                self.outdated_names[connection.peer.role].discard(connection.peer.name)
             is_known = self._ungreeted.pop(connection, None) is None
             if isinstance(hello, AgentHello):
                 del self._agent_hellos[connection.peer.name], self._agents[connection.peer.name]
@@ -369,6 +380,12 @@ def _request_pending_step(leader: LeaderDriver) -> None:
 def _are_most_nodes_usable(ledger: Ledger) -> bool:
     """Otherwise urgent requests wait for the greetings, as in a pool of holder jobs."""
     return 2 * len(ledger.quarantined_nodes) < len(ledger.nodes)
+
+
+def _is_outdated(hello: Hello) -> bool:
+    if isinstance(hello, AgentHello):
+        return is_outdated_agent(hello.description)
+    return isinstance(hello, ServiceHello) and hello.feature_level < FEATURE_LEVEL
 
 
 def _get_key(connection: PeerConnection, hello: Hello) -> PeerKey | PilotProcess:

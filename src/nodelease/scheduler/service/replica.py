@@ -10,7 +10,10 @@ from nodelease.config import SiteConfig
 from nodelease.file_calls import FileCallPool
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.resources import Actor
+from nodelease.scheduler.audit import attribute_changes
 from nodelease.scheduler.events.log import EventLog
+from nodelease.scheduler.service.certificate_revocations import CertificateRevocations
 from nodelease.scheduler.service.cleanup import apply_retention, delete_pilot_data
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.disk_monitor import DiskMonitor
@@ -26,6 +29,7 @@ from nodelease.store.election import Election, Leadership
 from nodelease.store.maintenance import run_maintenance
 from nodelease.transport.connection import Connection, Handler
 from nodelease.transport.endpoints import MAX_BACKOFF_S, is_connection_refused
+from nodelease.transport.reloading import RELOADER, list_changed_keys
 from nodelease.transport.tls import Identity
 from nodelease.transport.tls_layer import HandshakePool
 
@@ -43,7 +47,7 @@ class Replica:
     def __init__(self, config: SiteConfig, name: str, client: StoreClient) -> None:
         self.config, self.name = config, name
         self._clock = ClusterClock()
-        self.peers = Peers(self._clock)
+        self.peers = Peers(self._clock, lambda callback: asyncio.get_running_loop().call_soon(callback))
         self.handshakes = HandshakePool()
         self.gateways = GatewayPool(config, name, self.peers, self._handle_gateway_loss)
         self._monitor = ReplicaMonitor(config.timeouts.replica_timeout_s)
@@ -58,15 +62,28 @@ class Replica:
             self._monitor,
             self._notify_waiters,
             dict(zip(names, names[-1:] + names[:-1], strict=True)).get(name),
+            lambda: self.config.timeouts.compute_step_allowance_s(self.count_nodes()),
         )
         self.leader: Leader | None = None  # Set while this replica leads.
         self.store_client = client
         self.leadership = LeadershipMonitor(config, name, self.peers, client, self.handshakes, self._can_lead)
         self.disks = DiskMonitor(config, name, client)
+        self.certificate_revocations = CertificateRevocations(config, client)
         self.log_reads = FileCallPool(LOG_READ_THREAD_COUNT)
         self._follower: Follower | None = None
         self._is_campaigning = False
         self._started_at_s = read_clock_s()
+
+    def apply_config(self, config: SiteConfig) -> None:
+        changed_keys, self.config = list_changed_keys(self.config, config), config
+        if self.leader is not None:
+            ledger = self.leader.scheduler.ledger
+            ledger.set_config(config)
+            with attribute_changes(Actor(RELOADER.user, "", "") if RELOADER.user else None):
+                ledger.record_event(
+                    "reloaded", None, detail=f"{self.name}: {', '.join(changed_keys) or 'no key'}"
+                )
+            self.leader.request_step()
 
     def select_handler(self, peer: Identity) -> Handler | None:
         if peer.role == "scheduler":
@@ -128,9 +145,11 @@ class Replica:
         decision = self.leadership.decision
         async with asyncio.TaskGroup() as group:
             group.create_task(self.leadership.run())
+            group.create_task(self.certificate_revocations.run())
             group.create_task(
                 self.disks.run(lambda: self.leader is not None, lambda: decision.latest_commit_s)
             )
+            await self.certificate_revocations.is_loaded.wait()  # Or a revoked node could get work.
             await self._run_terms()
 
     async def _run_terms(self) -> None:
@@ -163,6 +182,8 @@ class Replica:
         self._clock.start_term(leadership)
         leader = Leader(self.config, leadership.writer, self._clock)
         await leader.recover(follower)
+        if leader.scheduler.ledger.config is not self.config:  # It was reloaded meanwhile.
+            leader.scheduler.ledger.set_config(self.config)
         self.event_log = EventLog(
             leader.scheduler.ledger, self.store_client, self._clock.read_time_s, leader.wait_for_commit
         )

@@ -1,10 +1,10 @@
-"""Copies the records of revoked tokens to `output_directory`, from which `store restore` applies them."""
+"""Copies the records of revocations to `output_directory`, from which `store restore` applies them."""
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-from nodelease.api.authentication import Authenticator
 from nodelease.config import SiteConfig
 from nodelease.directory_markers import write_archive_file
 from nodelease.file_calls import FileCallPool
@@ -18,7 +18,10 @@ _logger = logging.getLogger(__name__)
 
 
 class RevocationWriter:
-    def __init__(self, config: SiteConfig) -> None:
+    def __init__(
+        self, config: SiteConfig, directory_name: str = REVOCATION_DIRECTORY_NAME, noun: str = "token"
+    ) -> None:
+        self._directory_name, self._noun = directory_name, noun
         self._directory = Path(config.output_directory)
         self._file_calls = FileCallPool(1)
 
@@ -28,16 +31,17 @@ class RevocationWriter:
             await self._save_records({digest: record})
         except OSError as error:
             raise UnavailableError(
-                f"the token is revoked, but a restore would undo that until output_directory works: {error}"
+                f"the {self._noun} is revoked, but a restore would undo that until output_directory works: "
+                f"{error}"
             ) from None
 
-    async def run(self, authenticator: Authenticator) -> None:
+    async def run(self, read_records: Callable[[], Awaitable[dict[str, bytes]]]) -> None:
         """Write missing records until cancelled. Every replica does, because any may lack the mount."""
         last_error = ""
         while True:
             await asyncio.sleep(SAVE_INTERVAL_S)
             try:
-                if records := await authenticator.read_revoked_records():
+                if records := await read_records():
                     await self._save_records(records)
             except UnavailableError:
                 continue
@@ -49,7 +53,7 @@ class RevocationWriter:
     async def _save_records(self, records: dict[str, bytes]) -> None:
         def write_missing_files() -> None:
             for digest, record in records.items():
-                if not (self._directory / (name := f"{REVOCATION_DIRECTORY_NAME}/{digest}")).exists():
+                if not (self._directory / (name := f"{self._directory_name}/{digest}")).exists():
                     write_archive_file(self._directory, name, record)
 
         await self._file_calls.run_call(write_missing_files, SAVE_TIMEOUT_S)

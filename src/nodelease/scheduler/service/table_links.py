@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import Protocol, cast
 
 from nodelease.protocol.message import Message
-from nodelease.protocol.node import AgentHello, Probe, SchedulerToAgent
+from nodelease.protocol.node import AgentHello, NodeReport, Probe, SchedulerToAgent
 from nodelease.scheduler.agents.messages import (
     AgentMessage,
     AgentOpened,
@@ -19,11 +19,15 @@ from nodelease.scheduler.agents.table import AgentTable
 from nodelease.transport.connection import PeerConnection
 from nodelease.transport.tls import Identity
 
+CallSoon = Callable[[Callable[[], None]], object]
+
 
 class AgentReceiver(Protocol):
     def handle_message(self, connection: PeerConnection, message: Message) -> None: ...
 
-    def handle_agent_messages(self, names: list[str], message: AgentMessage, expired_epoch: int) -> None: ...
+    def handle_agent_messages(
+        self, names: list[str], message: AgentMessage, expired_epoch: int, variants: dict[str, NodeReport]
+    ) -> None: ...
 
     def handle_heartbeats(self, names: list[str], term: int) -> None: ...
 
@@ -70,7 +74,8 @@ class TableLink:
             self._receiver.handle_heartbeats(self._list_open_names(message.serial_numbers), message.term)
         elif isinstance(message, SetReport):
             names = self._list_open_names(message.serial_numbers)
-            self._receiver.handle_agent_messages(names, message.message, message.expired_epoch)
+            variants = {self._open_names.get(number, ""): each for number, each in message.variants.items()}
+            self._receiver.handle_agent_messages(names, message.message, message.expired_epoch, variants)
         elif isinstance(message, AgentOpened):
             agent = self.agents[message.serial_number] = AgentConnection(self, message)
             self._open_names[message.serial_number] = message.name
@@ -93,9 +98,15 @@ class TableLink:
 
 
 class LocalTable:
-    """A table in the replica's own process. Each end of its link calls the other."""
+    """A table in the replica's own process. Each end of its link calls the other.
 
-    def __init__(self, receiver: AgentReceiver, read_clock_s: Callable[[], float]) -> None:
+    With `call_soon`, the equal reports of one iteration of the event loop reach the leader as one set.
+    """
+
+    def __init__(
+        self, receiver: AgentReceiver, read_clock_s: Callable[[], float], call_soon: CallSoon | None
+    ) -> None:
+        self._call_soon, self._is_flush_scheduled = call_soon, False
         self.table = AgentTable(lambda message: self.link.handle_message(message), read_clock_s)
         self.link: TableLink = TableLink(
             self.table.handle_replica_message, self.table.send_next_slice, receiver
@@ -103,6 +114,14 @@ class LocalTable:
 
     def handle_message(self, connection: PeerConnection, message: AgentHello | AgentMessage) -> None:
         self.table.handle_agent_message(connection, message)
+        if self._call_soon is None:
+            self._flush_reports()
+        elif not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._call_soon(self._flush_reports)
+
+    def _flush_reports(self) -> None:
+        self._is_flush_scheduled = False
         self.table.flush_heartbeats()
 
     def handle_close(self, connection: PeerConnection) -> None:

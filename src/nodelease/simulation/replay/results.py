@@ -43,6 +43,8 @@ class PolicyResult(Struct, frozen=True, kw_only=True):
     killed_task_node_hours: float  # For any reason, the pilots' walltime included.
     killed_pilot_count: int
     killed_pilot_node_hours: float  # From their start until the kill.
+    preemption_count: int = 0
+    preempted_node_hours: float = 0.0  # Of the jobs' runs that were repeated. They are not in `usage`.
 
 
 class Report(Struct, frozen=True, kw_only=True):
@@ -58,6 +60,7 @@ class Recorder:
     def __init__(self, scenario: Scenario) -> None:
         self.batch_waits_s: list[float] = []
         self.urgent_delays_s: list[float] = []
+        self.preempted_node_s: list[float] = []
         self.reserved_refusal_count = 0
         self._scenario = scenario
         self._interval_s = scenario.summary.duration_s / INTERVAL_COUNT
@@ -112,4 +115,6 @@ class Recorder:
             killed_task_node_hours=self._killed_node_s * hours_per_s,
             killed_pilot_count=len(self._killed_pilots_node_s),
             killed_pilot_node_hours=sum(self._killed_pilots_node_s) * hours_per_s,
+            preemption_count=len(self.preempted_node_s),
+            preempted_node_hours=sum(self.preempted_node_s) * hours_per_s,
         )

@@ -9,13 +9,20 @@ from nodelease.config import Policy, SiteConfig, Timeouts
 from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.identifiers import OwnerKind, format_owner
 from nodelease.protocol.message import Command, Message
-from nodelease.protocol.resources import JobSpec, Principal, ReservationSpec, Run, UrgentSpec
+from nodelease.protocol.resources import JobSpec, Principal, ReservationSpec, Run, UrgentRequest, UrgentSpec
 from nodelease.protocol.service_host import RunPilots, ServiceHello, ServiceReport
 from nodelease.simulation.direct_scheduler import DirectScheduler
 from nodelease.simulation.replay.agents import BOOT_ID, Agents
 from nodelease.simulation.replay.events import DISABLED_TIMEOUT_S, EventLoop
 from nodelease.simulation.replay.pilots import USER, Workflow
-from nodelease.simulation.replay.results import POLICY_TITLES, PolicyName, PolicyResult, Recorder, Report
+from nodelease.simulation.replay.results import (
+    POLICY_TITLES,
+    PolicyName,
+    PolicyResult,
+    Recorder,
+    Report,
+    Usage,
+)
 from nodelease.simulation.replay.scenario import Scenario
 
 _COMMAND = Command(("true",))
@@ -85,6 +92,7 @@ class _Replay:
         self._scheduler = DirectScheduler(config, 1, [], 0.0)
         self._open_request_ids: list[str] = []
         self._reserved_request_ids: set[str] = set()  # Inside the reservation, and not started.
+        self._starts: dict[str, Run] = {}  # The latest of each owner whose command runs.
         self._loop = EventLoop(self._scheduler)
         self._recorder = Recorder(scenario)
         self._agents = Agents(self._loop, self._record_start)
@@ -131,7 +139,13 @@ class _Replay:
 
     def _submit_job(self, index: int) -> None:
         job = self._scenario.jobs[index]
-        spec = JobSpec(id=str(index), nodes=job.node_count, walltime_s=job.walltime_s, command=_COMMAND)
+        spec = JobSpec(
+            id=str(index),
+            nodes=job.node_count,
+            walltime_s=job.walltime_s,
+            command=_COMMAND,
+            is_preemptible=job.is_preemptible,
+        )
         # The site has run this job, so the limits for users do not apply.
         self._scheduler.submit_job(spec, USER, self._loop.now_s, is_admin=True)
 
@@ -196,16 +210,26 @@ class _Replay:
         run_id, now_s = owner.partition(":")[2], self._loop.now_s
         is_urgent = owner == format_owner("urgent", run_id)
         run = self._get_run("urgent" if is_urgent else "job", run_id)
-        if is_urgent:
+        if isinstance(run, UrgentRequest):
+            for job_id in run.preempted_jobs:
+                start = self._starts.pop(format_owner("job", job_id))
+                self._recorder.preempted_node_s.append(len(start.nodes) * (now_s - (start.start_time or 0.0)))
             self._recorder.urgent_delays_s.append(now_s - self._scenario.urgent_times_s[int(run_id)])
             self._reserved_request_ids.discard(run_id)
             run_time_s = run.walltime_s
         else:
             job = self._scenario.jobs[int(run_id)]
-            self._recorder.batch_waits_s.append(now_s - job.submit_time_s)
-            self._report_progress(len(self._recorder.batch_waits_s))
+            if not run.restart_count:
+                self._recorder.batch_waits_s.append(now_s - job.submit_time_s)
+                self._report_progress(len(self._recorder.batch_waits_s))
             run_time_s = job.run_time_s
-        self._recorder.record_usage(
-            "urgent" if is_urgent else "batch", now_s, now_s + run_time_s, len(run.nodes)
-        )
-        self._loop.call_at(now_s + run_time_s, partial(self._agents.finish_commands, owner, run.nodes))
+
+        def finish_run() -> None:
+            if self._starts.get(owner) is run:
+                del self._starts[owner]
+                usage: Usage = "urgent" if is_urgent else "batch"
+                self._recorder.record_usage(usage, now_s, now_s + run_time_s, len(run.nodes))
+                self._agents.finish_commands(owner, run.nodes)
+
+        self._starts[owner] = run
+        self._loop.call_at(now_s + run_time_s, finish_run)

@@ -44,6 +44,7 @@ class Parameters(Struct, frozen=True, kw_only=True):
     headroom_node_count: int | None = None
     headroom_limits_jobs: bool = True
     reserved_node_count: int = 0  # For the urgent requests, during the whole replay.
+    preemptible_percent: int = 0  # Of the jobs, drawn at random. They have no checkpoint.
     seed: int = 1
 
 
@@ -52,6 +53,7 @@ class BatchJob(NamedTuple):
     run_time_s: float  # At most `walltime_s`.
     walltime_s: float
     node_count: int
+    is_preemptible: bool = False
 
 
 class TraceSummary(Struct, frozen=True, kw_only=True):
@@ -111,6 +113,8 @@ def create_scenario(trace: Trace, parameters: Parameters) -> Scenario:
         if size > node_count:
             raise InvalidInputError(f"{name}={size} exceeds the cluster's {node_count} nodes")
 
+    if parameters.preemptible_percent > 100:
+        raise InvalidInputError(f"--preemptible-percent={parameters.preemptible_percent} exceeds 100")
     sizes = [math.ceil(job.processor_count / cores_per_node) for job in trace_jobs]
     size_limit = node_count - headroom * parameters.headroom_limits_jobs - parameters.reserved_node_count
     durations_by_size: Counter[int] = Counter()
@@ -133,6 +137,10 @@ def create_scenario(trace: Trace, parameters: Parameters) -> Scenario:
     jobs = [
         BatchJob(job.submit_time_s, _get_run_time(job), job.walltime_s, count_groups(size, group_limit))
         for job, size in zip(trace_jobs, sizes, strict=True)
+    ]
+    generator = random.Random(f"preemptible {parameters.seed}")
+    jobs = [
+        job._replace(is_preemptible=100 * generator.random() < parameters.preemptible_percent) for job in jobs
     ]
     # No job arrives after `duration_s`, so a longer job must not extend the measured period.
     max_time_s = parameters.duration_s or math.inf

@@ -86,6 +86,9 @@ class BacklogWorkload:
             return MAX_NODE_COUNT
         return sum(not self._advance_node(node).is_empty for node in self.nodes)
 
+    def is_attached(self, node: str) -> bool:
+        return True
+
     def get_idle_time_s(self, node: str) -> float | None:
         tasks = self._advance_node(node)
         return self._read_clock_s() - tasks.get_empty_time() if tasks.is_empty else None

@@ -1,9 +1,10 @@
 // The session, and the answers of the HTTP API, which are cached and refreshed while a page shows them.
 
 const REQUEST_TIMEOUT_MS = 6000;
+const CHANGE_TIMEOUT_MS = 15000;
+const CHANGE_RETRY_INTERVAL_MS = 500;
 const DEFAULT_MAX_AGE_MS = 1000;
 const MAX_TAIL_BYTES = 65536;
-const MAX_OUTPUT_READ_COUNT = 8; // Of one refresh.
 const MIN_CLOCK_OFFSET_S = 5; // The Date header has whole seconds, and takes time to arrive.
 
 const resources = new Map();
@@ -82,22 +83,40 @@ async function refreshResource(path, resource) {
   else session.dispatchEvent(new Event("change"));
 }
 
-/** Reads what has been added since the previous value, and keeps the end. */
+/** Reads the end of what has been added since the previous value. */
 async function fetchOutput(path, { tail, byteCount } = { tail: new Uint8Array(), byteCount: 0 }) {
-  for (let index = 0; index < MAX_OUTPUT_READ_COUNT; index++) {
-    const chunk = new Uint8Array(await fetchValue(`${path}&offset=${byteCount}`));
-    if (chunk.length === 0) return { tail, byteCount, isComplete: true };
-    tail = Uint8Array.from([...tail, ...chunk.slice(-MAX_TAIL_BYTES)]).slice(-MAX_TAIL_BYTES);
-    byteCount += chunk.length;
-  }
-  return { tail, byteCount, isComplete: false };
+  const { value, response } = await sendRequest(`${path}&tail_after=${byteCount}`);
+  const chunk = new Uint8Array(value);
+  const endOffset = Number(response.headers.get("Nodelease-End-Offset"));
+  const kept = byteCount + chunk.length === endOffset ? tail : [];
+  return { tail: Uint8Array.from([...kept, ...chunk]).slice(-MAX_TAIL_BYTES), byteCount: endOffset };
 }
 
-async function fetchValue(path) {
+const fetchValue = async (path) => (await sendRequest(path)).value;
+
+/** Sends the idempotent `POST /v1/path`, again during a failover, and lets every answer be read again. */
+export async function postChange(path, body) {
+  const deadlineMs = performance.now() + CHANGE_TIMEOUT_MS;
+  try {
+    for (;;) {
+      try {
+        return await sendRequest(path, { method: "POST", body: JSON.stringify(body) });
+      } catch (error) {
+        if ((error.status ?? 503) !== 503 || performance.now() >= deadlineMs) throw error;
+      }
+      await new Promise((resolve) => setTimeout(resolve, CHANGE_RETRY_INTERVAL_MS));
+    }
+  } finally {
+    for (const resource of resources.values()) resource.requestTimeMs = -Infinity;
+  }
+}
+
+async function sendRequest(path, options = {}) {
   const askedOrigin = origin;
   let response, value;
   try {
     response = await fetch(`${askedOrigin}/dashboard/v1/${path}`, {
+      ...options,
       headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });
@@ -116,7 +135,7 @@ async function fetchValue(path) {
   }
   if (value.endpoints)
     otherOrigins = value.endpoints.filter((endpoint) => endpoint !== location.origin).sort();
-  return value;
+  return { value, response };
 }
 
 function switchReplica(failedOrigin) {

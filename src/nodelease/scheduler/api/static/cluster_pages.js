@@ -96,7 +96,9 @@ function createEventTable(events) {
     "Number": (event) => event.sequence,
     "Time": (event) => formatTime(event.time),
     "Event": (event) => createState(event.kind),
-    "Owner": (event) => createOwnerLink(event.owner, event.user),
+    // A rejected request was never created.
+    "Owner": (event) => (event.kind === "rejected" ? event.owner : createOwnerLink(event.owner, event.user)),
+    "Actor": (event) => event.actor,
     "Nodes": ({ nodes }) =>
       nodes.length === 1 ? createNodeLink(nodes[0]) : createProse(formatHostList(nodes)),
     "Detail": (event) => createProse(event.detail),

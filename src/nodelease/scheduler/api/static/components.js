@@ -6,7 +6,7 @@ import { formatCount } from "./format.js";
 
 const DEFAULT_ROW_COUNT = 25;
 const ADDED_ROW_COUNT = 200;
-const OUTPUT_MAX_AGE_MS = 5000;
+const OUTPUT_MAX_AGE_MS = 2000;
 const OWNER_PAGES = { pilot: "pilots", urgent: "urgent", job: "jobs" };
 
 const addedRowCounts = new Map(); // By table id.
@@ -93,13 +93,12 @@ export function renderResource(path, maxAgeMs, render) {
   ];
 }
 
-/** `path` names one attempt or restart, whose output only grows. It opens scrolled to its last line. */
+/** `path` names one attempt or restart, whose output only grows. It opens at its last line, and follows it. */
 export function renderOutput(path, command) {
-  return renderResource(path, OUTPUT_MAX_AGE_MS, ({ tail, byteCount, isComplete }) => [
+  return renderResource(path, OUTPUT_MAX_AGE_MS, ({ tail, byteCount }) => [
     byteCount > tail.length &&
       createNote(
-        `The last ${formatCount(tail.length)} of the ${formatCount(byteCount)} bytes`,
-        isComplete ? " written so far." : " read so far.",
+        `The last ${formatCount(tail.length)} of the ${formatCount(byteCount)} bytes written so far.`,
         ` \`nodelease ${command}\` prints all of them.`,
       ),
     byteCount > 0

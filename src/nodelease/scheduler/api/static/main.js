@@ -24,6 +24,7 @@ import { createElement, getElement, updateElement } from "./dom.js";
 import { formatTime } from "./format.js";
 import { renderOverviewPage } from "./overview_page.js";
 import { renderPilotList, renderPilotPage, renderTaskPage } from "./pilot_pages.js";
+import { submitRunAction } from "./run_actions.js";
 import { renderRunList, renderRunPage } from "./run_pages.js";
 
 const RENDER_INTERVAL_MS = 1000;
@@ -111,6 +112,13 @@ getElement("sign-out").addEventListener("click", () => {
 getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
   location.hash = `#/search?${new URLSearchParams({ name: new FormData(event.target).get("name").trim() })}`;
+});
+getElement("page").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  const change = submitRunAction(event.target);
+  render();
+  await change;
+  render();
 });
 getElement("page").addEventListener("click", ({ target }) => {
   if (target.dataset.table) {

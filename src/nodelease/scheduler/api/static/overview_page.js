@@ -16,7 +16,7 @@ import { createElement, getElement, updateElement } from "./dom.js";
 import { formatCount, formatDueTime, sumValues } from "./format.js";
 import { updateMap } from "./node_map.js";
 import { createPilotTable, isPilotSilent } from "./pilot_pages.js";
-import { createJobTable, createRequestTable, isRunOpen } from "./run_pages.js";
+import { addRejections, createJobTable, createRequestTable, isRunOpen } from "./run_pages.js";
 
 const NODE_ROWS_PER_MS = 20; // The leader rebuilds the rows no faster.
 const MAX_LEGEND_OWNER_COUNT = 12;
@@ -34,7 +34,7 @@ export function renderOverviewPage({ overview }) {
   return [
     createSection(
       "Urgent requests",
-      createRequestTable(requests, countShownRows(requests, isRunOpen)),
+      createRequestTable(addRejections(requests, overview), countShownRows(requests, isRunOpen)),
       createOmissionNote(overview.omitted_request_count, "urgent"),
     ),
     createSection("Pilots", createPilotTable(pilots, countShownRows(pilots, isPilotOpen))),

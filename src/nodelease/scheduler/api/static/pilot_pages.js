@@ -1,5 +1,6 @@
 // Pilots and their tasks.
 
+import { readResource } from "./api.js";
 import {
   createFields,
   createLink,
@@ -29,8 +30,14 @@ import {
 
 const LIST_MAX_AGE_MS = 5000;
 const PILOT_MAX_AGE_MS = 2000;
+const WAIT_REASON_MAX_AGE_MS = 10_000;
 const TASK_PAGE_SIZE = 25;
+const STREAMS = [
+  ["stdout", "Standard output", ""],
+  ["stderr", "Standard error", " --stderr"],
+];
 const TASK_STATES = ["queued", "running", "succeeded", "failed", "cancelled"];
+const OPENING_STATES = ["failed", "running", "queued", "succeeded", "cancelled"]; // The first that has tasks.
 // Of a task or an attempt.
 const USAGE_COLUMNS = {
   "Start": (row) => formatTime(row.start_time),
@@ -118,7 +125,7 @@ function createPilotFields(pilot) {
 }
 
 function renderTasks(path, pilot, query) {
-  const shownState = query.get("state") ?? (pilot.task_counts.failed ? "failed" : "running");
+  const shownState = query.get("state") ?? OPENING_STATES.find((state) => pilot.task_counts[state]) ?? "running";
   const tabs = TASK_STATES.map((state) =>
     createElement(
       "a",
@@ -153,20 +160,34 @@ function createTaskTable(path, tasks) {
     "Attempts": (task) => task.attempt_count,
     "Node": (task) => createNodeLink(task.node),
     ...USAGE_COLUMNS,
-    "Reason": (task) => createProse(task.reason),
+    "Reason": (task) => createProse(task.state === "queued" ? readWaitReason(path, task) : task.reason),
   });
 }
 
-export function renderTaskPage({ segments: [, pilot, id] }) {
+/** A list of tasks has no such reason, which the pilot works out for one task at a time. */
+function readWaitReason(path, task) {
+  return readResource(`${path}/tasks/${task.id}`, WAIT_REASON_MAX_AGE_MS).value?.explanation;
+}
+
+export function renderTaskPage({ segments: [, pilot, id], query }) {
   const path = createPath("pilots", pilot, "tasks", id);
-  const createOutputSection = (task, title, stream, option) =>
-    createSection(
-      title,
-      renderOutput(
-        `${path}/logs?stream=${stream}&attempt=${task.attempts.at(-1).attempt}`,
-        `task logs ${id} --pilot ${pilot}${option}`,
+  const createAttemptSections = ({ attempts }) => {
+    const shown = attempts.find(({ attempt }) => attempt === Number(query.get("attempt"))) ?? attempts.at(-1);
+    const suffix = attempts.length > 1 ? ` of attempt ${shown.attempt}` : "";
+    const sections = STREAMS.map(([stream, title, option]) =>
+      createSection(
+        title + suffix,
+        renderOutput(
+          `${path}/logs?stream=${stream}&attempt=${shown.attempt}`,
+          `task logs ${id} --pilot ${pilot} --attempt ${shown.attempt}${option}`,
+        ),
       ),
     );
+    // The end of the first is in view without scrolling.
+    const [first, second] = shown.outcome === "running" || shown.exit_code === 0 ? sections : sections.reverse();
+    const table = createAttemptTable(createPath("pilots", pilot, id), attempts);
+    return [first, createSection("Attempts", table), second];
+  };
   return renderResource(path, PILOT_MAX_AGE_MS, (task) => [
     createSection(
       `Task ${task.id}`,
@@ -179,17 +200,13 @@ export function renderTaskPage({ segments: [, pilot, id] }) {
         "Array index": task.array_index,
       }),
     ),
-    task.attempts.length > 0 && [
-      createSection("Attempts", createAttemptTable(task.attempts)),
-      createOutputSection(task, "Standard output", "stdout", ""),
-      createOutputSection(task, "Standard error", "stderr", " --stderr"),
-    ],
+    task.attempts.length > 0 && createAttemptSections(task),
   ]);
 }
 
-function createAttemptTable(attempts) {
+function createAttemptTable(pagePath, attempts) {
   return createTable("attempts", attempts, {
-    "Attempt": (attempt) => attempt.attempt,
+    "Attempt": ({ attempt }) => createLink(attempt, `${pagePath}?attempt=${attempt}`),
     "Node": (attempt) => createNodeLink(attempt.node),
     "Outcome": (attempt) => createState(attempt.outcome),
     "Exit code": (attempt) => attempt.exit_code,

@@ -1,5 +1,6 @@
 // Urgent requests and batch jobs. A page's `kind` is "urgent" or "jobs", as in the API's paths.
 
+import { readResource } from "./api.js";
 import {
   createFields,
   createLink,
@@ -26,6 +27,7 @@ import {
   sumValues,
   truncateText,
 } from "./format.js";
+import { createRunActions } from "./run_actions.js";
 
 const LIST_MAX_AGE_MS = 10_000;
 const RUN_MAX_AGE_MS = 2000;
@@ -49,15 +51,35 @@ function createSummary(run) {
   return createProse(truncateText(run.reason ?? formatCommand(run.argv), MAX_CELL_LENGTH));
 }
 
+/** Returns the latest rejection of each id, with the fields of a request. */
+function listRejectedRequests({ rejections = [] }) {
+  const requests = rejections.map(({ owner, user, time, detail }) => {
+    const id = owner.replace(/^urgent:|@.*/g, "");
+    return [`${id}@${user}`, { id, user, state: "rejected", reason: detail, submit_time: time, end_time: time }];
+  });
+  return [...new Map(requests.reverse()).values()];
+}
+
+/** Returns the open `requests`, and then the ended and the rejected ones, the latest first. */
+export function addRejections(requests, overview) {
+  const isCreated = ({ id, user }) => requests.some((request) => request.id === id && request.user === user);
+  const ended = [
+    ...requests.filter((request) => !isRunOpen(request)),
+    ...listRejectedRequests(overview).filter((request) => !isCreated(request)),
+  ];
+  return [...requests.filter(isRunOpen), ...ended.sort((a, b) => b.end_time - a.end_time)];
+}
+
 export function createRequestTable(requests, rowCount) {
+  const ifCreated = (getCell) => (request) => request.state !== "rejected" && getCell(request);
   const columns = {
     "Id": (request) => createLink(request.id, createPath("urgent", `${request.id}@${request.user}`)),
     "State": createRunState,
-    "Nodes": (request) => `${request.secured_node_count} of ${request.requested_node_count}`,
+    "Nodes": ifCreated((request) => `${request.secured_node_count} of ${request.requested_node_count}`),
     "User": (request) => request.user,
     "Submitted": (request) => formatTime(request.submit_time),
-    "Started in": formatStartLatency,
-    "Work lost": (request) => formatLoss(request),
+    "Started in": ifCreated(formatStartLatency),
+    "Work lost": ifCreated((request) => formatLoss(request)),
     "Reason or command": createSummary,
   };
   return createTable("requests", requests, columns, rowCount);
@@ -76,38 +98,65 @@ export function createJobTable(jobs, rowCount) {
   return createTable("jobs", jobs, columns, rowCount);
 }
 
-export function renderRunList({ segments: [kind] }) {
+export function renderRunList({ segments: [kind], overview }) {
   const [title, createRunTable] =
     kind === "urgent" ? ["Urgent requests", createRequestTable] : ["Batch jobs", createJobTable];
   const compareRuns = (a, b) => isRunOpen(b) - isRunOpen(a) || b.submit_time - a.submit_time;
   return createSection(
     title,
-    renderResource(kind, LIST_MAX_AGE_MS, (runs) => createRunTable(runs.sort(compareRuns))),
+    renderResource(kind, LIST_MAX_AGE_MS, (runs) =>
+      createRunTable((kind === "urgent" ? addRejections(runs, overview) : runs).sort(compareRuns)),
+    ),
   );
 }
 
-export function renderRunPage({ segments: [kind, id], query }) {
+function renderRejection({ id, user, reason, submit_time: submitTime }) {
+  const fields = { "State": createState("rejected"), "Reason": reason, "User": user };
+  return createSection(`Urgent request ${id}`, createFields({ ...fields, "Submitted": formatTime(submitTime) }));
+}
+
+export function renderRunPage({ segments: [kind, id], query, overview }) {
   const path = createPath(kind, id);
   const isUrgent = kind === "urgent";
-  const rank = Number(query.get("rank"));
+  if (isUrgent && readResource(path, RUN_MAX_AGE_MS).error?.status === 404) {
+    const isNamed = (request) => [request.id, `${request.id}@${request.user}`].includes(id);
+    const rejection = listRejectedRequests(overview).find(isNamed);
+    if (rejection) return renderRejection(rejection);
+  }
   return renderResource(path, RUN_MAX_AGE_MS, (run) => [
-    createSection(`${isUrgent ? "Urgent request" : "Batch job"} ${run.id}`, createRunFields(run, isUrgent)),
+    createSection(
+      `${isUrgent ? "Urgent request" : "Batch job"} ${run.id}`,
+      createRunFields(run, isUrgent),
+      isUrgent && createRunActions(run, overview.principal, isRunOpen(run)),
+    ),
+    run.ranks.length > 0 && [
+      createOutputSection(kind, id, run, Number(query.get("rank") ?? findFailedRank(run))),
+      createSection("Ranks", createRankTable(path, run)),
+    ],
     isUrgent && createSection("Victims", createVictimTable(run)),
     isUrgent &&
       run.nodes.length > 0 &&
       sumValues(Object.values(run.reclaimed_node_counts)) > 0 &&
       createSection("Return of the nodes", renderReturns(path, run)),
-    run.ranks.length > 0 && [
-      createSection("Ranks", createRankTable(path, run)),
-      createSection(
-        `Output of ${run.ranks_per_node > 1 && !run.is_once ? "ranks" : "rank"} ${formatRanks(run, rank)}`,
-        renderOutput(
-          `${path}/logs?rank=${rank}&restart=${run.restart_count}`,
-          `${isUrgent ? "urgent" : "job"} logs ${id} --rank ${rank}`,
-        ),
-      ),
-    ],
   ]);
+}
+
+/** The reason names the rank that failed first, whose end may have caused that of the others. */
+function findFailedRank(run) {
+  const ranks = run.ranks.filter(hasRankFailed);
+  const namedNodes = new Set(run.reason?.split(/[\s,;:()]+/));
+  const isOwnFailure = (rank) => rank.state === "exited" && rank.exit_code > 0 && rank.exit_code < 128;
+  return (ranks.find((rank) => namedNodes.has(rank.node)) ?? ranks.find(isOwnFailure) ?? ranks[0])?.rank ?? 0;
+}
+
+function createOutputSection(kind, id, run, rank) {
+  return createSection(
+    `Output of ${run.ranks_per_node > 1 && !run.is_once ? "ranks" : "rank"} ${formatRanks(run, rank)}`,
+    renderOutput(
+      `${createPath(kind, id)}/logs?rank=${rank}&restart=${run.restart_count}`,
+      `${kind === "urgent" ? "urgent" : "job"} logs ${id} --rank ${rank}`,
+    ),
+  );
 }
 
 function createRunFields(run, isUrgent) {
@@ -200,13 +249,15 @@ function createRankState({ state, quarantine_reason: quarantineReason }) {
   return quarantineReason ? [createState("quarantined"), `, last known as ${state}`] : createState(state);
 }
 
+function hasRankFailed({ state, exit_code: exitCode, quarantine_reason: quarantineReason }) {
+  return Boolean(quarantineReason) || (!["starting", "running"].includes(state) && exitCode !== 0);
+}
+
 /** Failed ranks, and those on quarantined nodes, come first. */
 function createRankTable(path, run) {
-  const hasFailed = ({ state, exit_code: exitCode, quarantine_reason: quarantineReason }) =>
-    Boolean(quarantineReason) || (!["starting", "running"].includes(state) && exitCode !== 0);
   return createTable(
     "ranks",
-    [...run.ranks].sort((a, b) => hasFailed(b) - hasFailed(a)),
+    [...run.ranks].sort((a, b) => hasRankFailed(b) - hasRankFailed(a)),
     {
       "Rank": (rank) => createLink(formatRanks(run, rank.rank), `${path}?rank=${rank.rank}`),
       "Node": (rank) => createNodeLink(rank.node),

@@ -28,6 +28,7 @@ from nodelease.scheduler.service.gateways.messages import (
 from nodelease.scheduler.service.read_limits import create_agent_handler
 from nodelease.transport.connection import Connection, Handler, LocalConnection
 from nodelease.transport.paced_listener import ACCEPT_BATCH_SIZE
+from nodelease.transport.reloading import RELOADER
 from nodelease.transport.tls import Identity, create_context
 from nodelease.transport.tls_layer import MAX_RECORD_BYTES, HandshakePool, TlsLayer
 
@@ -63,6 +64,7 @@ class Gateway:
         self._is_forwarding = self._is_sending = False  # A callback is scheduled.
 
     async def run(self) -> None:
+        RELOADER.follow_parent()
         link_socket = socket.socket(fileno=self._settings.link_descriptor)
         await self._loop.create_connection(lambda: self._link, sock=link_socket)
         with socket.socket(fileno=self._settings.socket_channel_descriptor) as channel:

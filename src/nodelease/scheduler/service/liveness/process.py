@@ -18,9 +18,14 @@ from nodelease.daemon import run_daemon
 from nodelease.linux import bind_to_parent
 from nodelease.protocol.clock import read_clock_s
 from nodelease.scheduler.service.child_processes import start_child_process
-from nodelease.scheduler.service.liveness.monitor import HEARTBEATS_PER_TIMEOUT, ReplicaHeartbeat
+from nodelease.scheduler.service.liveness.monitor import (
+    HEARTBEATS_PER_TIMEOUT,
+    ReplicaHeartbeat,
+    StarvationDetector,
+)
 from nodelease.transport.connection import Connection, Handler
-from nodelease.transport.endpoints import SERVICE_SERVER_NAME, maintain_connection
+from nodelease.transport.endpoints import SERVICE_SERVER_NAME, ReplicaDialer
+from nodelease.transport.reloading import RELOADER
 from nodelease.transport.tls import Identity, create_context
 
 MIN_REPLICA_COUNT = 3  # With fewer, `ReplicaMonitor` counts no silence.
@@ -63,6 +68,7 @@ def _read_process_usage(stat_descriptor: int) -> tuple[bytes, float]:
 
 
 async def send_heartbeats(settings: HeartbeatSettings) -> None:
+    RELOADER.follow_parent()
     context = create_context(
         settings.tls_directory, Identity("scheduler", settings.replica_name), is_server=False
     )
@@ -70,18 +76,20 @@ async def send_heartbeats(settings: HeartbeatSettings) -> None:
     handler = Handler(ReplicaHeartbeat, connections.add, lambda *_: None, connections.discard)
     stat_descriptor = os.open(f"/proc/{settings.replica_pid}/stat", os.O_RDONLY)
     samples = deque[tuple[float, float]](maxlen=1 + math.ceil(CPU_WINDOW_S / settings.interval_s))
+    starvation = StarvationDetector(HEARTBEATS_PER_TIMEOUT * settings.interval_s)
+    (dialer := ReplicaDialer()).set_replicas(settings.receivers)
+    RELOADER.subscribe(
+        lambda config: dialer.set_replicas(r for r in config.scheduler if r.name != settings.replica_name)
+    )
     async with asyncio.TaskGroup() as group:
-        for replica in settings.receivers:
-            peer = Identity("scheduler", replica.name)
-            group.create_task(
-                maintain_connection(replica.address, context, peer, handler, None, SERVICE_SERVER_NAME)
-            )
+        group.create_task(dialer.run(context, handler, None, SERVICE_SERVER_NAME))
         while True:
             state, cpu_s = _read_process_usage(stat_descriptor)
             samples.append((now_s := read_clock_s(), cpu_s))
             is_busy = cpu_s - samples[0][1] > MIN_COMPUTING_CORES * (now_s - samples[0][0])
+            heartbeat = ReplicaHeartbeat(state == b"R" or is_busy, starvation.record_heartbeat(now_s, cpu_s))
             for connection in connections if state not in (b"T", b"t") else ():  # Unless it is stopped.
-                connection.send(ReplicaHeartbeat(is_computing=state == b"R" or is_busy), "heartbeat")
+                connection.send(heartbeat, "heartbeat")
             await asyncio.sleep(settings.interval_s)
 
 

@@ -1,0 +1,84 @@
+"""Logging in through MUNGE. A client loads this module only when it logs in."""
+
+import os
+
+import msgspec
+
+from nodelease import munge
+from nodelease.client.blocking_transport import BlockingTransport
+from nodelease.client.config import ClientConfig, SavedLogin, find_client_config, get_login_path
+from nodelease.client.session import Session
+from nodelease.client.specs import DurationLike, PathLike, create_spec
+from nodelease.config import load_toml
+from nodelease.files import replace_synced_file
+from nodelease.protocol.coroutines import run_synchronously
+from nodelease.protocol.errors import InvalidInputError, UnauthenticatedError, UnavailableError
+from nodelease.protocol.login import LoginPayload, LoginRequest
+from nodelease.protocol.tokens import LOGIN_PATH, Token, hash_token
+
+RESPONSE_TIMEOUT_S = 5.0
+MAX_ATTEMPT_COUNT = 3
+
+
+def login(
+    config_path: PathLike | None = None,
+    *,
+    lifetime_s: DurationLike | None = None,
+    munge_socket: PathLike | None = None,
+) -> tuple[str, Token]:
+    """Get a short-lived token for this process's user through MUNGE, and return its secret and its record.
+
+    It is saved, and each later client of the cluster whose configuration has no `token` uses it.
+    `lifetime_s` can only shorten the site's. `munge_socket` defaults to that of the configuration.
+    """
+    config = load_toml(find_client_config(config_path), ClientConfig)
+    if munge_socket is not None:
+        config = msgspec.structs.replace(config, munge_socket=os.path.abspath(munge_socket))
+    session = Session(config, BlockingTransport(config), None)
+    try:
+        secret, token = run_synchronously(request_token(session, config, lifetime_s))
+    finally:
+        run_synchronously(session.close())
+    path, saved = get_login_path(config), SavedLogin(secret, token.expiry_time or 0.0, config.munge_socket)
+    try:
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        replace_synced_file(path, msgspec.json.encode(saved))
+    except OSError as error:
+        raise InvalidInputError(f"cannot save the token in {path}: {error}") from None
+    return secret, token
+
+
+async def request_token(
+    session: Session,
+    config: ClientConfig,
+    lifetime_s: DurationLike | None = None,
+    deadline_s: float | None = None,
+) -> tuple[str, Token]:
+    """A credential is valid once, so a call that the session has repeated needs a new one."""
+    if config.ca_file is None:
+        raise InvalidInputError(
+            "a login needs ca_file in the client configuration, which identifies the site"
+        )
+    authorities = munge.list_authority_digests(config.ca_file)
+    for _ in range(MAX_ATTEMPT_COUNT):
+        secret = os.urandom(32).hex()
+        payload = create_spec(
+            LoginPayload,
+            purpose="nodelease-login",
+            sha256=hash_token(secret),
+            authorities=authorities,
+            lifetime_s=lifetime_s,
+        )
+        body = LoginRequest(
+            credential=munge.encode_credential(msgspec.json.encode(payload), config.munge_socket)
+        )
+        try:
+            return secret, await session.request(
+                "POST", LOGIN_PATH, Token, body, deadline_s=deadline_s, response_timeout_s=RESPONSE_TIMEOUT_S
+            )
+        except UnauthenticatedError as error:
+            if "replayed" not in str(error):
+                raise
+    raise UnavailableError(
+        f"no scheduler has stored the login's token in {MAX_ATTEMPT_COUNT=}; the store may have no quorum"
+    )

@@ -1,0 +1,82 @@
+"""`Executor(initializer=...)` runs once in each worker, and the calls see what it has set."""
+
+import os
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+import pytest
+
+from nodelease import Executor, InvalidInputError
+from tests.functions.conftest import TIMEOUT_S
+
+pytestmark = pytest.mark.usefixtures("executor")
+
+SCRIPT = """
+import os, sys
+from nodelease import Executor
+
+calibration, cache, call_count, factor = None, {}, 0, 2
+
+def load_calibration(table):
+    global calibration, call_count
+    calibration, cache["size"], call_count = table[:4], len(table), 0
+    os.environ["DETECTOR"] = "eiger"
+    with open("loads", "a") as file:
+        file.write("x")
+
+def get_calibration():
+    return calibration
+
+def correct_frame(value):
+    global call_count
+    call_count += 1
+    return get_calibration(), cache["size"], call_count, factor * value, os.environ["DETECTOR"]
+
+table = b"dark" + os.urandom(int(sys.argv[1]))
+with Executor("functions", initializer=load_calibration, initargs=[table]) as executor:
+    assert executor.submit(correct_frame, 1).result() == (b"dark", len(table), 1, 2, "eiger")
+    factor = 3
+    assert executor.submit(correct_frame, 1).result() == (b"dark", len(table), 2, 3, "eiger")
+assert calibration is None and not cache
+"""
+
+
+@pytest.mark.parametrize("byte_count", [0, 2**20])
+def test_calls_of_a_script_see_the_globals_of_its_initializer(byte_count):
+    subprocess.run([sys.executable, "-c", SCRIPT, str(byte_count)], check=True, timeout=TIMEOUT_S)
+    assert os.listdir() == ["loads"] and Path("loads").read_text() == "x"
+
+
+def test_call_raises_the_error_of_the_initializer_and_the_next_call_repeats_it():
+    def load_calibration():
+        sys.calibration = Path("calibration").read_text()
+
+    with Executor("functions", initializer=load_calibration) as executor:
+        with pytest.raises(FileNotFoundError, match="raised by the executor's initializer"):
+            executor.submit(Path("started").touch).result(TIMEOUT_S)
+        Path("calibration").write_text("flat")
+        assert executor.submit(lambda: sys.calibration).result(TIMEOUT_S) == "flat"
+    assert not Path("started").exists()
+
+
+def test_thread_of_the_initializer_does_not_end_the_worker():
+    def start_thread():
+        threading.Thread(target=threading.Event().wait, daemon=True).start()
+
+    with Executor("functions", initializer=start_thread) as executor:
+        assert len({executor.submit(os.getpid).result(TIMEOUT_S) for _ in range(3)}) == 1
+
+
+@pytest.mark.parametrize(
+    ("options", "error_type", "text"),
+    [
+        ({"initializer": "load"}, TypeError, "initializer='load' is not callable"),
+        ({"initargs": (1,)}, InvalidInputError, "initializer=None"),
+        ({"preempt": "yes"}, InvalidInputError, "preempt"),
+    ],
+)
+def test_invalid_option_is_refused(options, error_type, text):
+    with pytest.raises(error_type, match=text):
+        Executor("functions", **options)
