@@ -143,7 +143,7 @@ OPEN_SEEDS = {
 }
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue of README.md")
 @pytest.mark.parametrize(("seed", "check"), OPEN_SEEDS.items())
 def test_oracle_finds_no_fault_in_an_open_issue(seed, check):
     violations = run_seed(seed).violations
