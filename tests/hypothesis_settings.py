@@ -4,7 +4,13 @@ from hypothesis import HealthCheck, settings
 from hypothesis.internal.constants_ast import Constants
 
 # By default, a test fails if an example or its generation takes too much wall time.
-UNTIMED_SETTINGS = settings(deadline=None, suppress_health_check=[HealthCheck.too_slow])
+# The parent is explicit, because with `CI` set Hypothesis loads a profile that ignores `--seed`.
+UNTIMED_SETTINGS = settings(
+    settings.get_profile("default"),
+    database=None,
+    deadline=None,
+    suppress_health_check=[HealthCheck.too_slow],
+)
 
 
 def replace_local_constants(monkeypatch, collect_constants=Constants):
