@@ -37,9 +37,17 @@ window, or 5 s and two hook timeouts if that is more, and at most half. Before, 
 again". But if the cause is common, half is too little as well, and otherwise an ordinary handoff suffices. The price: a node that
 never empties delays a request with a 60 s deadline by 44 s instead of 29 s.
 
-**The lookup** runs in a thread of one persistent child of the agent, with the user's file permissions. The loader's `--list` runs once for
-each binary, and later checks only open the libraries that it has named. A fork for each query cost a storm 0.7 ms a node although only 8 nodes were asked. Parsing
-`DT_NEEDED` instead would have to copy the loader's search, and each difference would reject a valid command.
+**The lookup** runs in a thread of one persistent child of the agent, with the user's file permissions. A fork for each query cost a storm
+0.7 ms a node although only 8 nodes were asked.
+
+**It only reads files.** The loader's `--list` [ran users' code](bugs/program-check-runs-user-code.md), so the lookup copies the loader's search, and
+reports nothing where that is uncertain. It agreed with `--list` on all 1,180 dynamic programs of a Debian 12 machine. Times on one core of a busy machine:
+
+| Reader | A program with only libc | `gdb`, with 57 libraries | Verdict |
+| --- | --- | --- | --- |
+| `ld.so --list` | 1.0 ms | 5 to 13 ms | It runs audit libraries. Excluding `DT_AUDIT` first leaves a race with a change of the file |
+| pyelftools 0.33, the parsing alone | 5 ms | 75 to 98 ms | It doubles a first request's latency for such a program. Its import takes 16 ms and 3 MB in each agent, and the caller sets no limit on what it reads of a user's file |
+| **`elf_files.py`, with the search** | 0.4 ms | 6 ms | Chosen. It reads six kinds of record, with limits. With its cache, 0.2 and 3 ms |
 
 **A faulty node is quarantined, not drained,** because a drain kills its tasks. The command is a user's, so it takes two able nodes
 for each faulty one, and at most 5% of the cluster leave service.

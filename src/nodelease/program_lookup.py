@@ -24,10 +24,10 @@ def explain_missing_program(
     `explain_binary` returns what the executable file at a path lacks, such as a shared library.
     """
     try:
-        if not stat.S_ISDIR(_read_mode(working_directory)):
+        if not _read_mode(os.path.join(working_directory, ".")):  # It needs the permission to enter.
             return f"the working directory {working_directory!r} is not a directory"
     except PermissionError:
-        return f"the working directory {working_directory!r} is below a directory that the user cannot enter"
+        return f"the user cannot enter the working directory {working_directory!r}"
     directories = [""] if "/" in program else search_path.split(os.pathsep)
     cause = f"does not exist in {working_directory!r}" if "/" in program else "is not in PATH"
     if program.startswith("/"):
@@ -39,6 +39,9 @@ def explain_missing_program(
             cause = "is in a directory that the user cannot enter" if "/" in program else cause
             continue
         if stat.S_ISREG(mode) and mode & 0o111:
+            if not os.access(path, os.X_OK, effective_ids=True):  # Also on a mount with noexec.
+                cause = "is a file that the user may not execute"
+                continue
             errors = (
                 explain_missing_program(
                     name, working_directory, search_path, explain_binary, checks_interpreter=False

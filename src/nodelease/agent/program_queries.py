@@ -9,9 +9,9 @@ import mmap
 import os
 import socket
 import stat
-import subprocess
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable
 
 import msgspec
@@ -26,14 +26,14 @@ from nodelease.protocol.node import MAX_QUERY_LENGTH, ProgramAnswer, ProgramQuer
 from nodelease.shared_libraries import explain_missing_library
 
 HUNG_LOOKUP_S = 2.0
-MAX_THREAD_COUNT = 256  # With that many hung lookups, further queries count as hung too.
+MAX_USER_THREAD_COUNT = 256  # With that many hung lookups, that user's further queries count as hung too.
 REPEAT_INTERVAL_S = 60.0  # A query whose lookup hangs gets another thread only after this long.
 ACCOUNT_CACHE_S = 60.0
 MAX_ERROR_LENGTH = 1024
 _MAX_QUERY_BYTES, _MAX_ANSWER_BYTES = 5 * MAX_QUERY_LENGTH, 5 * MAX_ERROR_LENGTH
 _MAX_IDLE_THREAD_COUNT = 2  # So that a query that comes alone starts no thread.
 _ANSWER_DECODER = msgspec.msgpack.Decoder(tuple[ProgramAnswer, bool])
-_MPI_LIBRARY_PREFIX = b"/libmpi"  # Also of libmpich and libmpi_cray.
+_MPI_LIBRARY_PREFIX = "libmpi"  # Also of libmpich and libmpi_cray.
 
 
 class ProgramQueries:
@@ -63,8 +63,15 @@ class ProgramQueries:
         if query.id not in self._timers:
             timer = asyncio.get_running_loop().call_later(HUNG_LOOKUP_S, self._report_hung_lookup, query)
             self._timers[query.id] = (timer, query)
-        with contextlib.suppress(OSError):  # The timer answers.
+        try:
             (self._socket or self._start_child()).send(msgspec.msgpack.encode(query), socket.MSG_NOSIGNAL)
+        except OSError as error:
+            self._report_own_failure(query.id, f"the agent cannot start or reach its lookup process: {error}")
+
+    def _report_own_failure(self, query_id: int, error: str) -> None:
+        """It proves nothing about the command, so the answer is not final."""
+        self._timers.pop(query_id)[0].cancel()
+        self._send_answer(ProgramAnswer(query_id, error, is_pending=True))
 
     def _report_hung_lookup(self, query: ProgramQuery) -> None:
         del self._timers[query.id]
@@ -108,6 +115,8 @@ class ProgramQueries:
         asyncio.get_running_loop().add_reader(pidfd, reap_child, pidfd)
         own_end.close()
         self._socket = None
+        for query_id in list(self._timers):
+            self._report_own_failure(query_id, "the agent's lookup process has ended before its answer")
 
 
 class _LookupServer:
@@ -119,18 +128,20 @@ class _LookupServer:
         self._accounts: dict[str, tuple[float, Account]] = {}  # With their expiry times.
         self._lock = threading.Lock()  # Of the next three.
         self._start_times_s: dict[int, float] = {}  # Of the running lookups, by query id.
-        self._idle_count = self._busy_count = 0
+        self._busy_counts: Counter[str] = Counter()  # By user.
+        self._idle_count = 0
         self._is_ended = threading.Event()
 
     def serve_queries(self, agent_pid: int) -> None:
         """A thread that changes its ids loses its parent-death signal, so this one makes no lookup."""
         linux.bind_to_parent(agent_pid)
-        self._start_thread()
+        with self._lock:
+            self._start_thread()
         self._is_ended.wait()
 
     def _start_thread(self) -> None:
-        self._idle_count += 1
         _thread.start_new_thread(exit_on_error, (self._receive_queries,))
+        self._idle_count += 1
 
     def _receive_queries(self) -> None:
         # Only the written pages of the buffer take memory.
@@ -149,12 +160,15 @@ class _LookupServer:
         with self._lock:
             now_s = time.monotonic()
             is_running = now_s < self._start_times_s.get(query.id, -math.inf) + REPEAT_INTERVAL_S
-            if is_running or self._busy_count >= MAX_THREAD_COUNT:
+            if is_running or self._busy_counts[query.user] >= MAX_USER_THREAD_COUNT:
                 return False
             self._start_times_s[query.id] = now_s
-            self._idle_count, self._busy_count = self._idle_count - 1, self._busy_count + 1
+            self._idle_count -= 1
+            self._busy_counts[query.user] += 1
             if not self._idle_count:
-                self._start_thread()
+                # At the account's process limit, the next query waits for this thread.
+                with contextlib.suppress(RuntimeError):
+                    self._start_thread()
         return True
 
     def _answer_query(self, query: ProgramQuery) -> bool:
@@ -163,7 +177,7 @@ class _LookupServer:
         if account is None or account.error or time.monotonic() >= expiry_time_s:
             account = Account(query.user)
             self._accounts[query.user] = (time.monotonic() + ACCOUNT_CACHE_S, account)
-        libraries: list[bytes] = []
+        libraries: list[str] = []
         try:
             error = account.error or _look_up_program(query, account, self._private_paths, libraries) or ""
         except (OSError, ValueError) as cause:
@@ -173,9 +187,10 @@ class _LookupServer:
         with self._lock:
             self._start_times_s.pop(query.id, None)
             is_needed = self._idle_count < _MAX_IDLE_THREAD_COUNT
-            self._idle_count, self._busy_count = self._idle_count + is_needed, self._busy_count - 1
+            self._idle_count += is_needed
+            self._busy_counts[query.user] -= 1
         error = error[:MAX_ERROR_LENGTH].encode(errors="replace").decode()
-        answer = (ProgramAnswer(query.id, error), any(_MPI_LIBRARY_PREFIX in path for path in libraries))
+        answer = (ProgramAnswer(query.id, error), any(_MPI_LIBRARY_PREFIX in name for name in libraries))
         self._agent.send(msgspec.msgpack.encode(answer), socket.MSG_NOSIGNAL)
         return is_needed
 
@@ -186,20 +201,17 @@ def _set_file_ids(owner: FileOwner) -> None:
 
 
 def _look_up_program(
-    query: ProgramQuery, account: Account, private_paths: PrivatePaths, libraries: list[bytes]
+    query: ProgramQuery, account: Account, private_paths: PrivatePaths, libraries: list[str]
 ) -> str | None:
     """Extend `libraries` by the program's. The calling thread gets the file permissions of `account`."""
-    run_process = functools.partial(subprocess.run)
     if owner := account.file_owner:
         _set_file_ids(owner)
-        ids = {"user": owner.user_id, "group": owner.group_id, "extra_groups": owner.group_ids}
-        run_process = functools.partial(subprocess.run, **ids)
-    directory, library_path = query.working_directory, query.library_path
+    directory = query.working_directory
 
     def explain_binary(path: str) -> str | None:
-        if library_path is None:
+        if query.loader_variables is None:
             return None
-        return explain_missing_library(path, directory, library_path, run_process, libraries.extend)
+        return explain_missing_library(path, directory, query.loader_variables, libraries.extend)
 
     search_path = account.base_environment["PATH"] if query.search_path is None else query.search_path
     return (

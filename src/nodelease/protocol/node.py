@@ -245,8 +245,10 @@ class ProgramQuery(Part, frozen=True):
     program: str
     working_directory: str
     search_path: str | None  # The command's PATH, if it has one.
-    library_path: str | None = None  # Its LD_LIBRARY_PATH. With None, no shared library is looked up.
+    library_path: str | None = None  # Never set it: an agent before release 0.6.0 would run the loader.
     image_path: str | None = None  # Of the container that `program` launches.
+    # The command's LD_LIBRARY_PATH, LD_PRELOAD and LD_AUDIT. With None, no shared library is looked up.
+    loader_variables: dict[str, str] | None = None
 
 
 class Probe(Message):

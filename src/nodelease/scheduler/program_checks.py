@@ -31,6 +31,7 @@ ABLE_NODES_PER_FAULTY_NODE = 2
 MAX_FAULTY_FRACTION = 0.05  # Of all nodes, because the command is a user's.
 MIN_RETRY_INTERVAL_S, MAX_RETRY_INTERVAL_S = 1.0, 5.0
 MAX_ERROR_LENGTH = 600
+LOADER_VARIABLE_NAMES = ("LD_LIBRARY_PATH", "LD_PRELOAD", "LD_AUDIT")
 
 
 def _build_query(query_id: int, user: str, command: Command, image: str | None) -> ProgramQuery | None:
@@ -38,14 +39,13 @@ def _build_query(query_id: int, user: str, command: Command, image: str | None) 
     if not command.argv:
         return None
     variables = unpack_variables(command.inheritance) | command.environment
-    # A preloaded library can stand in for a missing one.
-    library_path = None if variables.get("LD_PRELOAD") else variables.get("LD_LIBRARY_PATH", "")
+    loader_variables = {name: variables[name] for name in LOADER_VARIABLE_NAMES if name in variables}
     program, directory, search_path = command.argv[0], command.working_directory, variables.get("PATH")
     image_path = image if image and is_image_path(image) else None
-    paths = (search_path or "") + (library_path or "") + (image_path or "")
+    paths = (search_path or "") + "".join(loader_variables.values()) + (image_path or "")
     if not paths.isprintable() or len(program) + len(directory) + len(paths) > MAX_QUERY_LENGTH:
         return None
-    return ProgramQuery(query_id, user, program, directory, search_path, library_path, image_path)
+    return ProgramQuery(query_id, user, program, directory, search_path, None, image_path, loader_variables)
 
 
 def start_check(ledger: Ledger, spec: UrgentSpec, user: str, run: Run | None) -> ProgramCheck | None:
