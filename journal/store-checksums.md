@@ -26,5 +26,17 @@ But the ledger packs a commit into keys of 128 KiB, and a pilot writes one key f
 A read takes one more round trip. Checksums are read from one member, and a mismatch is confirmed by two, so that one corrupt
 checksum stops nothing.
 
-A follower's watch is not checked: it needs two members that agree, and they send recent changes from memory. Nor is a
-corrupt key, which looks like a deletion and a write by 0.5.0.
+A follower's watch is not checked: it needs two members that agree, and they send recent changes from memory.
+
+## Keys
+
+A corrupt key leaves a checksum without a value, and so does a deletion by 0.5.0. A false alarm would stop the site.
+
+| Option | Verdict |
+| --- | --- |
+| The key inside the checksum | Released daemons compare the four bytes, and a key that is gone is never read |
+| Scan the store for an unchecked value of that revision | Reads everything, and misses a key that became one with a later write, as numbered keys do |
+| **Prove that 0.5.0 has not written since** | Chosen. Every deletion rewrites a guard. New writers mark their id in it, and record the revision at which they replace an unmarked guard |
+
+It costs one more round trip for a read that finds nothing, and no write. A key that is older than the latest unmarked writer stays
+unchecked, and so does a corrupt deletion, which etcd keeps for about a minute.

@@ -70,3 +70,20 @@ def test_client_publishes_no_task_that_can_still_be_cancelled(tmp_path, state, e
     (tmp_path / ".attempts-p/1.1").mkdir(parents=True)
     assert asyncio.run(publish_results("p", tmp_path, get_task)) == expected_ids
     assert (tmp_path / "1").exists() == bool(expected_ids)
+
+
+def test_retry_after_a_late_reply_writes_the_receipts_of_the_other_attempts(tmp_path, monkeypatch):
+    async def send_request():
+        process = publisher_process.PublisherProcess(CURRENT_USER)
+        process._late_attempts.add(attempts[0])
+        try:
+            return await process.send_request(staging_directory, PublicationRequest(attempts, queue_id="q"))
+        finally:
+            await process._take_process().wait()
+
+    monkeypatch.setattr(publisher_process, "REPLY_TIMEOUT_S", 120)
+    staging_directory = str(tmp_path / ".attempts-p")
+    attempts = [StagedAttempt(staging_directory, task_id, 1) for task_id in (1, 2)]
+    Path(staging_directory, "2.1").mkdir(parents=True)
+    assert asyncio.run(send_request()).settled_task_ids == {1, 2}
+    assert (tmp_path / "2/.nodelease-result").exists()

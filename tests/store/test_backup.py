@@ -175,6 +175,19 @@ async def test_started_generation_is_refused_and_a_late_member_copies_the_others
     await store.wait_for_members()
 
 
+async def test_members_are_restored_after_a_minority_has_started(store, tmp_path):
+    store.run_command("backup", backup_path := tmp_path / "store.db", "--config", store.config_path)
+    store.kill_members(*store.names)
+    assert restore_member(store, "a", backup_path).returncode == 0
+    store.start_members("a")
+    await wait_for_gate(store, ["a"])
+    assert [restore_member(store, name, backup_path).returncode for name in "bc"] == [0, 0]
+    store.start_members("b", "c")
+    await store.wait_for_members()
+    store.kill_members("c")
+    assert "generation=1 has already started" in restore_member(store, "c", backup_path).stdout
+
+
 async def wait_for_gate(store, names):
     async with store.create_client() as client, asyncio.timeout(60):
         credentials = find_credentials(store.config, names[0])

@@ -8,12 +8,14 @@ import re
 import pytest
 from aetcd import rpc
 
-from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.store import checksums, maintenance
-from nodelease.store.backup import create_backup
+from nodelease.store.backup import create_backup, restore_backup
+from nodelease.store.client import create_delete, create_put
+from nodelease.store.election import Election
 from nodelease.store.status import HASH_ERROR
-from nodelease.store.writer import GENERATION_KEY, acquire_writer
+from nodelease.store.writer import GENERATION_KEY, Guard, acquire_writer, encode_guard
 from tests.store.harness import WAIT_TIMEOUT_S, wait_until
 
 COMMAND, CHANGED_COMMAND = b"rm -r /data/run-17", b"rm -r /data/run-18"
@@ -127,8 +129,27 @@ async def test_starting_member_makes_the_healthy_one_lead(store, is_raft_leader)
     assert f"agrees with {healthy_name}" in store.read_log("c")
 
 
-async def test_empty_member_copies_neither_of_two_differing_databases(store):
+async def put_unchecked_value(store):
+    """Write as release 0.5.0 does, so that no checksum shows which member is corrupt."""
+    async with store.create_client() as client:
+        await client.call("kv", "Put", rpc.PutRequest(key=b"ledger/job", value=COMMAND))
+
+
+@pytest.mark.parametrize("is_raft_leader", [False, True], ids=["corrupt_follower", "corrupt_leader"])
+async def test_empty_member_copies_the_database_that_matches_its_checksums(store, is_raft_leader):
     await commit_values(store, VALUES, 1)
+    store.kill_members("c")
+    store.erase_disk("c")
+    leader = await store.wait_for_members("a", "b")
+    await corrupt_running_member(store, leader if is_raft_leader else "ab".replace(leader, ""))
+    store.start_members("c")
+    await store.wait_for_members()
+    async with store.create_client("c") as client:
+        assert await client.get("ledger/job") == COMMAND
+
+
+async def test_empty_member_copies_neither_of_two_differing_databases(store):
+    await put_unchecked_value(store)
     store.kill_members("c")
     store.erase_disk("c")
     await store.wait_for_members("a", "b")
@@ -146,7 +167,7 @@ async def test_undecided_member_starts_once_the_corrupt_one_is_emptied(store):
         entries = (await client.call("cluster", "MemberList", rpc.MemberListRequest())).members
         [target_id] = [entry.ID for entry in entries if entry.name not in (leader, "c")]
         await client.channels[0].maintenance.MoveLeader(rpc.MoveLeaderRequest(targetID=target_id))
-    await commit_values(store, VALUES, 1)
+    await put_unchecked_value(store)
     await corrupt_running_member(store, "a")
     store.start_members("c")
     await store.wait_for_log("c", "does not show which is corrupt")
@@ -233,3 +254,56 @@ async def test_checksums_follow_the_writes_of_both_releases(single_store):
         await client.delete("c/1")
         await client.delete_prefix("d/")
         assert not await client.get_prefix(checksums.PREFIX.decode())
+
+
+@pytest.mark.parametrize(
+    ("old_bytes", "new_bytes"),
+    [(COMMAND, CHANGED_COMMAND), (b"\nledger/job", b"\nmedger/job"), (b"\nledger/job", b"\nledger/099")],
+    ids=["value", "key", "key_of_another_value"],
+)
+async def test_corruption_of_all_members_is_not_read_and_replaces_no_backup(
+    single_store, tmp_path, old_bytes, new_bytes
+):
+    async with single_store.create_client() as client:
+        await create_backup(client, path := tmp_path / "backup.db")
+    previous_data = path.read_bytes()
+    await start_changed_member(single_store, "a", old_bytes, new_bytes)
+    async with single_store.create_client() as client:
+        for read in (client.get, client.get_prefix):
+            with pytest.raises(UnavailableError, match="'ledger/job' is corrupt"):
+                await read("ledger/job")
+        with pytest.raises(NodeleaseError, match=r"kept the previous.* is corrupt"):
+            await create_backup(client, path)
+        assert path.read_bytes() == previous_data
+        with pytest.raises(NodeleaseError, match=r"wrote.* is corrupt"):
+            await create_backup(client, tmp_path / "new.db")
+    with pytest.raises(NodeleaseError, match=r"restored.* is corrupt"):
+        await restore_backup(single_store.config, "a", tmp_path / "new.db", tmp_path / "restored", 1)
+
+
+async def test_deletion_by_release_0_5_0_is_no_corruption(single_store, tmp_path):
+    async def delete_value(key, *operations):
+        await client.call("kv", "Txn", rpc.TxnRequest(success=[create_delete(key.encode()), *operations]))
+
+    async with single_store.create_client() as client:
+        for key, guard_key in (
+            ("ledger/1", checksums.LEADER_KEY),
+            ("queues/q/log/1", b"queues/q/writer"),
+            ("tokens/1", checksums.WRITE_GUARD_KEY),
+        ):
+            await client.put(key, b"value")
+            await delete_value(key, create_put(guard_key, encode_guard(Guard(1, os.urandom(16)))))
+            assert await client.get(key) is None
+            await create_backup(client, tmp_path / "backup.db")
+            if guard_key == checksums.WRITE_GUARD_KEY:
+                await client.put("other", b"")
+            elif guard_key == checksums.LEADER_KEY:
+                await Election(client, "first", 1.0).campaign()
+            else:
+                await acquire_writer(client, guard_key.decode(), 2)
+            assert await client.get(key) is None
+            await create_backup(client, tmp_path / "backup.db")
+        await client.put("ledger/2", b"value")
+        await delete_value("ledger/2")
+        with pytest.raises(UnavailableError, match="'ledger/2' is corrupt"):
+            await client.get_prefix("ledger/")

@@ -44,7 +44,8 @@ class PublisherProcess:
         self._late_attempts -= late_attempts
         reply = PublicationReply()
         if attempts := [attempt for attempt in request.attempts if attempt not in late_attempts]:
-            reply = await self._send_with_timeout(staging_directory, PublicationRequest(attempts))
+            remaining_request = msgspec.structs.replace(request, attempts=attempts)
+            reply = await self._send_with_timeout(staging_directory, remaining_request)
         reply.settled_task_ids |= {attempt.task_id for attempt in late_attempts}
         return reply
 

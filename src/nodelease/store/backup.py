@@ -47,6 +47,7 @@ from nodelease.store.process import (
     lock_data_directory,
     run_child_etcd,
 )
+from nodelease.store.snapshot_files import find_corruption
 from nodelease.store.versions import read_etcd_version, record_data_version
 from nodelease.store.wal import commit_logged_entries, read_disk_state
 from nodelease.store.writer import GENERATION_KEY, decode_generation
@@ -54,6 +55,10 @@ from nodelease.transport.endpoints import resolve_address
 
 SNAPSHOT_TIMEOUT_S = 3600.0
 START_TIMEOUT_S = 300.0
+
+
+class CorruptBackupError(NodeleaseError):
+    """The backup is written, because it replaces none, but has a corrupt key or value."""
 
 
 class Backup(Struct, frozen=True):
@@ -110,7 +115,7 @@ async def create_backup(
     """Write an etcd snapshot that contains every write acknowledged before this call.
 
     `on_start` runs in a thread once the snapshot's content is fixed. If `check_replacement` raises, which
-    runs after the download, `path` stays as it was.
+    runs after the download, `path` stays as it was. A corrupt snapshot replaces no file either.
     """
     await client.get_entry(GENERATION_KEY)  # Waits for a quorum, and prefers a member that responds.
     channel, differing_channels = client.preferred_channel, await list_differing_members(client)
@@ -127,12 +132,19 @@ async def create_backup(
                 if on_start is not None and not file.tell():
                     await asyncio.to_thread(on_start)
                 file.write(part.blob)
+            file.flush()
+            if (corruption := await asyncio.to_thread(find_corruption, Path(file.name))) and path.exists():
+                raise NodeleaseError(
+                    f"kept the previous {path}, because in the store {corruption}; restore it"
+                )
             if check_replacement is not None:
                 check_replacement()
     except grpc.RpcError as error:
         raise UnavailableError(
             f"member {channel.member.name} failed in the backup: {error.details()}"
         ) from None
+    if corruption:
+        raise CorruptBackupError(f"wrote {path}, but in it {corruption}; restore an earlier backup")
     generation = decode_generation(get_first_entry(response))
     return Backup(str(path), generation, response.header.revision, path.stat().st_size)
 
@@ -191,7 +203,9 @@ async def restore_backup(
                         await client.preferred_channel.kv.Txn(request, timeout=START_TIMEOUT_S)
                 except grpc.RpcError as error:
                     raise NodeleaseError(f"cannot write {generation=}: {error.details()}") from None
-                await create_backup(client, staged_path)
+                with contextlib.suppress(CorruptBackupError):  # The rest may be all that the site has.
+                    await create_backup(client, staged_path)
+        corruption = find_corruption(staged_path)
         restored_directory = Path(temporary, "restored")
         flags = create_membership_flags(member, restored_directory, get_peer_urls(config))
         _unpack_snapshot(staged_path, [*flags, f"--initial-cluster-token=nodelease-{generation}-{digest}"])
@@ -203,6 +217,11 @@ async def restore_backup(
         record_data_version(version, data_directory)
         (restored_directory / "member").rename(data_directory / "member")
         sync_path(data_directory)
+    if corruption:
+        raise CorruptBackupError(
+            f"restored {source}, but in it {corruption}, and no daemon serves what depends on that; "
+            f"if you have an earlier backup, restore that with --generation {generation + 1}"
+        )
 
 
 def _get_database_path(source: Path) -> Path:

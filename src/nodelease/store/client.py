@@ -5,7 +5,6 @@ import functools
 import logging
 import math
 import os
-import uuid
 from collections.abc import AsyncIterator, Sequence
 from typing import Any, NoReturn
 
@@ -16,6 +15,7 @@ from nodelease.config import SiteConfig, StoreMember
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.store import checksums
+from nodelease.store.checksums import WRITE_GUARD_KEY
 from nodelease.store.credentials import Credentials, find_credentials
 
 CALL_TIMEOUT_S = 10.0
@@ -29,9 +29,6 @@ LOG_READ_PERIOD_S = 6.0
 PAGE_BYTES = 2 << 20
 MAX_PAGE_KEY_COUNT = 10_000
 HALT_EXIT_CODE = 70
-
-# Keys under "store/" belong to this package.
-_WRITE_GUARD_KEY = b"store/write-guard"
 
 _CHANNEL_OPTIONS = (
     ("grpc.max_receive_message_length", -1),
@@ -169,18 +166,38 @@ class StoreClient:
         return await self._read_range(*get_prefix_range(prefix))
 
     async def _read_range(self, start: bytes, end: bytes) -> tuple[dict[str, bytes], int]:
-        """Raise if a value differs from its checksum, as after a member has copied a corrupt database."""
+        """Raise if a checksum shows a corruption, as after a member has copied a corrupt database."""
         entries, revision = await self._read_confirmed_entries(start, end)
-        if entries:
-            pages = self.iterate_pages(*checksums.get_checksum_range(start, end), is_one_revision=False)
-            checksum_entries = [entry async for _, page in pages for entry in page.kvs]
-            for key in checksums.list_corrupt_keys(entries, checksum_entries):
-                confirmed_entries, _ = await self._read_confirmed_entries(checksums.PREFIX + key, b"")
-                if checksums.list_corrupt_keys(entries, confirmed_entries):
-                    message = f"the stored value of {key.decode()!r} is corrupt; restore a backup"
-                    _logger.critical(message)
-                    raise UnavailableError(message)
+        if (mismatch := await self.find_corrupt_entry(start, end, entries, revision)) is not None:
+            message = f"{checksums.describe_corruption(mismatch)}; restore a backup"
+            _logger.critical(message)
+            raise UnavailableError(message)
         return {entry.key.decode(): entry.value for entry in entries}, revision
+
+    async def find_corrupt_entry(
+        self, start: bytes, end: bytes, entries: list[Any], revision: int
+    ) -> Any | None:
+        """Return a checksum that contradicts `entries`, which are those of the range at `revision`."""
+        digests = checksums.compute_digests(entries)
+        guard_entries: dict[bytes, Any] = {}
+
+        def list_mismatches(checksum_entries: Sequence[Any]) -> list[Any]:
+            return checksums.list_mismatches(
+                digests, (e for e in checksum_entries if e.mod_revision <= revision)
+            )
+
+        async for _, page in self.iterate_pages(
+            *checksums.get_checksum_range(start, end), is_one_revision=False
+        ):
+            for mismatch in list_mismatches(page.kvs):
+                guard_keys = checksums.list_guard_keys(checksums.get_checked_key(mismatch.key))
+                if guard_keys[0] not in guard_entries:
+                    guard_entries |= {key: await self.get_entry(key) for key in guard_keys}
+                if checksums.is_corrupt(mismatch, digests, guard_entries) and list_mismatches(
+                    (await self._read_confirmed_entries(mismatch.key, b""))[0]
+                ):
+                    return mismatch
+        return None
 
     async def _read_confirmed_entries(self, start: bytes, end: bytes) -> tuple[list[Any], int]:
         """A second member confirms each page meanwhile, so that one corrupt member stops no read."""
@@ -276,13 +293,17 @@ class StoreClient:
 
     async def _write(self, operations: list[Any]) -> None:
         """Apply `operations` under a shared guard, so that a delayed copy cannot undo a later write."""
-        write_id = uuid.uuid4().bytes
-        guard = await self.get_entry(_WRITE_GUARD_KEY)
+        write_id = checksums.create_writer_id()
+        guard = await self.get_entry(WRITE_GUARD_KEY)
         while guard is None or guard.value != write_id:
             request = rpc.TxnRequest(
-                compare=[compare_revision(_WRITE_GUARD_KEY, guard.mod_revision if guard else 0)],
-                success=[create_put(_WRITE_GUARD_KEY, write_id), *operations],
-                failure=[create_get(_WRITE_GUARD_KEY)],
+                compare=[compare_revision(WRITE_GUARD_KEY, guard.mod_revision if guard else 0)],
+                success=[
+                    create_put(WRITE_GUARD_KEY, write_id),
+                    *create_takeover_puts(guard.value if guard else b""),
+                    *operations,
+                ],
+                failure=[create_get(WRITE_GUARD_KEY)],
             )
             response = await self.call("kv", "Txn", request)
             if response.succeeded:
@@ -399,13 +420,13 @@ class StoreClient:
         if self._is_single_member:
             # Before 3.4.21 and 3.5.5, a cluster of one member responds before it has synced its log.
             # Its Raft loop serves a later linearizable read only after that sync.
-            await self.channels[index].kv.Range(rpc.RangeRequest(key=_WRITE_GUARD_KEY), **options)
+            await self.channels[index].kv.Range(rpc.RangeRequest(key=WRITE_GUARD_KEY), **options)
         return response
 
     async def _read_through_log(self, index: int, is_hedge: bool, request: Any, **options: Any) -> Any:
         """Run a Range as a Raft proposal. Its delete never runs, but makes etcd treat it as a write."""
         transaction = rpc.TxnRequest(
-            success=[rpc.RequestOp(request_range=request)], failure=[create_delete(_WRITE_GUARD_KEY)]
+            success=[rpc.RequestOp(request_range=request)], failure=[create_delete(WRITE_GUARD_KEY)]
         )
         response = await self.channels[index].kv.Txn(transaction, **options)
         if is_hedge:
@@ -480,4 +501,11 @@ def _create_checked_puts(puts: dict[str, bytes]) -> list[Any]:
 
 
 def create_checked_delete(key: bytes, range_end: bytes = b"") -> list[Any]:
-    return [create_delete(key, range_end), create_delete(*checksums.get_checksum_range(key, range_end))]
+    """The checksum is first, because a split commit can end between the two."""
+    return [create_delete(*checksums.get_checksum_range(key, range_end)), create_delete(key, range_end)]
+
+
+def create_takeover_puts(previous_writer_id: bytes) -> list[Any]:
+    """Return the puts that accompany the replacement of a guard. An absent guard has an empty id."""
+    is_legacy = previous_writer_id and checksums.WRITER_MARK not in previous_writer_id
+    return [create_put(checksums.LEGACY_WRITER_KEY, b"")] if is_legacy else []

@@ -10,11 +10,11 @@ from typing import NamedTuple, Protocol
 
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnavailableError
+from nodelease.store.checksums import LEADER_KEY as LEADER_KEY
 from nodelease.store.client import StoreClient, compare_revision
 from nodelease.store.maintenance import clear_space_alarms
 from nodelease.store.writer import FencedError, FencedWriter, Guard, claim_guard, decode_guard
 
-LEADER_KEY = b"store/leader"
 POLLS_PER_TIMEOUT = 20
 OVERDUE_FRACTION = 0.15  # Of `leader_timeout_s`: one and a half heartbeats.
 COMPUTING_TIMEOUT_COUNT = 3  # A leader in a long step has `authority_timeout_s`, and the step's allowance.
@@ -170,7 +170,7 @@ class Election:
 
     async def _claim_guard(self, guard: Guard, revision: int, name: str) -> FencedWriter:
         """The claim keeps the payload, in case this replica fails before its first commit."""
-        claim = Guard(guard.incarnation + 1, writer_name=name, payload=guard.payload)
+        claim = Guard(guard.incarnation + 1, guard.writer_id, writer_name=name, payload=guard.payload)
         condition = compare_revision(LEADER_KEY, revision)
         self._sent_incarnation = claim.incarnation
         writer = await claim_guard(self._client, LEADER_KEY, claim, condition, CALL_TIMEOUT_S)

@@ -1,10 +1,11 @@
 """The records of restores, which keep a generation from being used twice.
 
 Each restore has one file in `output_directory`, which contains its generation. A restored member notes that
-file's path in its data directory, and renames the file before its first start.
+file's path in its data directory, and the one that completes a majority renames it before its first start.
 """
 
 import contextlib
+import os
 import tempfile
 from pathlib import Path
 
@@ -58,16 +59,22 @@ def record_restore(record_path: Path, generation: int, data_directory: Path) -> 
         raise InvalidInputError(f"cannot record {generation=}: {error}") from None
 
 
-def record_member_start(data_directory: Path) -> None:
-    """Raise unless a later restore will see that this member's generation has started."""
+def record_member_start(data_directory: Path, name: str, member_count: int) -> None:
+    """Raise unless a later restore will see that this generation has started, once it can have a quorum.
+
+    Until then it has issued no epoch, and the other members must still be restored.
+    """
     if not (pending_path := data_directory / PENDING_FILE_NAME).exists():
         return
     record_path = Path(pending_path.read_text())
     try:
-        with contextlib.suppress(FileNotFoundError):  # Another member has started first.
-            record_path.rename(_get_started_path(record_path))
-        sync_path(record_path.parent)
-        _get_started_path(record_path).stat()
+        if record_path.exists() and _join_minority(record_path, name, member_count):
+            sync_path(record_path.parent)
+        else:
+            with contextlib.suppress(FileNotFoundError):  # Another member has completed the majority.
+                record_path.rename(_get_started_path(record_path))
+            sync_path(record_path.parent)
+            _get_started_path(record_path).stat()
     except OSError as error:
         raise InvalidInputError(
             f"cannot record the first start after a restore in output_directory: {error}; mount it, or, "
@@ -75,6 +82,17 @@ def record_member_start(data_directory: Path) -> None:
         ) from None
     pending_path.unlink()
     sync_path(data_directory)
+
+
+def _join_minority(record_path: Path, name: str, member_count: int) -> bool:
+    """Return whether `name` is among the first members to start. No client's cache can answer a creation."""
+    for index in range(member_count // 2):
+        link_path = record_path.with_name(f"{record_path.name}.member{index}")
+        with contextlib.suppress(FileExistsError):
+            link_path.symlink_to(name)  # It dangles, so it is no record.
+        if os.readlink(link_path) == name:
+            return True
+    return False
 
 
 def _get_started_path(record_path: Path) -> Path:

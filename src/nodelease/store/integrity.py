@@ -13,6 +13,7 @@ from typing import Any
 import grpc
 from aetcd import rpc
 
+from nodelease.store.checksums import get_checked_key
 from nodelease.store.client import CALL_TIMEOUT_S, MemberChannel, StoreClient, get_prefix_range
 
 HASH_TIMEOUT_S = 60.0
@@ -76,6 +77,18 @@ async def fetch_differing_entries(client: StoreClient, other: MemberChannel) -> 
                 other.member.name: [entry for entry in copy.kvs if entry not in page.kvs],
             }
     return {}
+
+
+async def has_corrupt_entry(client: StoreClient, differing_entries: Mapping[str, list[Any]]) -> bool:
+    """Return whether the only member of `client` contradicts its own checksum of a differing key."""
+    for key in sorted({get_checked_key(e.key) for entries in differing_entries.values() for e in entries}):
+        response = await client.call("kv", "Range", rpc.RangeRequest(key=key))
+        if (
+            await client.find_corrupt_entry(key, b"", list(response.kvs), response.header.revision)
+            is not None
+        ):
+            return True
+    return False
 
 
 def find_healthy_member(differing_entries: Mapping[str, list[Any]], database_path: Path) -> str | None:

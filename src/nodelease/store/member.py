@@ -21,7 +21,12 @@ from nodelease.store.client import MemberChannel, StoreClient
 from nodelease.store.credentials import find_credentials
 from nodelease.store.gate import PeerState, find_refusal_reason
 from nodelease.store.generations import record_member_start
-from nodelease.store.integrity import MAX_REPLAYED_ENTRIES, fetch_differing_entries, find_healthy_member
+from nodelease.store.integrity import (
+    MAX_REPLAYED_ENTRIES,
+    fetch_differing_entries,
+    find_healthy_member,
+    has_corrupt_entry,
+)
 from nodelease.store.lost_renames import redo_lost_rename
 from nodelease.store.peer_sockets import start_backoff_limiter
 from nodelease.store.peer_states import fetch_peer_states, publish_disk_state
@@ -63,7 +68,7 @@ def run_member(config: SiteConfig, name: str, data_directory: Path, *, is_new_cl
         command.extend(await StartGate(config, member, data_directory, is_new_cluster).wait_for_command())
 
     with lock_data_directory(data_directory) as lock_descriptor:
-        record_member_start(data_directory)
+        record_member_start(data_directory, name, len(config.store))
         run_daemon(pass_gate)
         if command:
             if len(config.store) > 1:
@@ -250,6 +255,16 @@ class StartGate:
         if name := await asyncio.to_thread(find_healthy_member, entries, database_path):
             _logger.error("%s, and this member's database agrees with %s", reason, name)
             return leader if name == leader.member.name else follower
+        intact_channels = []
+        for channel in (leader, follower):
+            async with StoreClient(self._config, self._member.name, [channel.member]) as member_client:
+                if not await has_corrupt_entry(member_client, entries):
+                    intact_channels.append(channel)
+        if len(intact_channels) == 1:
+            _logger.error(
+                "%s, and only that of %s matches its checksums", reason, intact_channels[0].member.name
+            )
+            return intact_channels[0]
         status = await leader.maintenance.Status(rpc.StatusRequest(), timeout=CALL_TIMEOUT_S)
         if voter_disk is not None:
             term, index = voter_disk.position

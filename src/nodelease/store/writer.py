@@ -6,7 +6,6 @@ of a transaction applies, and a copy that fails reads from the guard whether ano
 
 import asyncio
 import struct
-import uuid
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -14,7 +13,7 @@ from aetcd import rpc
 
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.protocol.identifiers import GENERATION_SHIFT
-from nodelease.store import redo_log
+from nodelease.store import checksums, redo_log
 from nodelease.store.client import (
     CALL_TIMEOUT_S,
     HEDGE_DELAY_S,
@@ -24,6 +23,7 @@ from nodelease.store.client import (
     create_checked_put,
     create_get,
     create_put,
+    create_takeover_puts,
     get_first_entry,
 )
 
@@ -167,11 +167,15 @@ async def claim_guard(
     condition: Any,
     timeout_s: float = CALL_TIMEOUT_S,
 ) -> FencedWriter:
-    """Become the writer of `key` if `condition` holds, which the claim itself must make false."""
-    guard = guard._replace(writer_id=uuid.uuid4().bytes, sequence=0)
+    """Become the writer of `key` if `condition` holds, which the claim itself must make false.
+
+    `guard.writer_id` is that of the previous writer, and `condition` implies that no other has followed it.
+    """
+    puts = create_takeover_puts(guard.writer_id)
+    guard = guard._replace(writer_id=checksums.create_writer_id(), sequence=0)
     read_keys = [GENERATION_KEY, redo_log.get_last_part_key(key).encode()]
     revision, (generation_entry, last_part_entry) = await _write_guard(
-        client, key, guard, [condition], [], timeout_s, read_keys
+        client, key, guard, [condition], puts, timeout_s, read_keys
     )
     # The transaction's response is that of one member, whose database may be corrupt.
     if (generation := await client.get(GENERATION_KEY.decode())) is not None:
@@ -185,18 +189,20 @@ async def claim_guard(
 
 async def acquire_writer(client: StoreClient, key: str, incarnation: int) -> FencedWriter:
     """Fence lower incarnations. Raise FencedError if an equal or a higher one has acquired `key`."""
-    guard_key, guard = key.encode(), Guard(incarnation)
+    guard_key = key.encode()
     while True:
         entry = await client.get_entry(guard_key)
+        previous = Guard(0) if entry is None else decode_guard(entry.value)
         if entry is None:
             condition = compare_revision(guard_key, 0)
-        elif (current_incarnation := decode_guard(entry.value).incarnation) >= incarnation:
+        elif (current_incarnation := previous.incarnation) >= incarnation:
             raise FencedError(f"{incarnation=} cannot acquire {key=}, which has {current_incarnation=}")
         else:  # A comparison of revisions could lose every race against a writer that commits continuously.
+            limit = encode_guard(Guard(current_incarnation + 1))
             condition = rpc.Compare(
-                key=guard_key, target=rpc.Compare.VALUE, result=rpc.Compare.LESS, value=encode_guard(guard)
+                key=guard_key, target=rpc.Compare.VALUE, result=rpc.Compare.LESS, value=limit
             )
         try:
-            return await claim_guard(client, guard_key, guard, condition)
+            return await claim_guard(client, guard_key, Guard(incarnation, previous.writer_id), condition)
         except FencedError:
             continue
