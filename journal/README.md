@@ -56,6 +56,7 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs,
 
 - [Containment: attribution, succession and who writes outcomes](containment.md)
 - [A node that forks no Python](persistent-supervisor.md)
+- [A command sets its own limits](child-calls.md)
 - [An init that never waits for a file system](nonblocking-init.md)
 - [Who gets a notice, and who counts as reclaimed](notice.md)
 - [What happens to the processes that a command leaves](leftover-processes.md)

@@ -77,8 +77,7 @@ None but the last was built.
 - **A kill of `cat` from outside** would look like SIGKILLs of the tasks. Its pipe closes before the kernel kills the namespace, so the
   supervisor checks that before each outcome, and the tasks are `lost`.
 - **The descriptors of all containments are in one table.** Until its exec, a child can follow `/proc/self/fd/N`, so a working directory of that
-  form reached the next owner's `/tmp`, and in 0.5.0 the directory of staged output. The child now closes them first. Before glibc 2.34 it
-  closes those below 1,024, and only a node with over 200 tasks at once has a directory above that. A table for each containment was rejected,
+  form reached the next owner's `/tmp`, and in 0.5.0 the directory of staged output. The child now closes them first. See [child-calls.md](child-calls.md). A table for each containment was rejected,
   because a module of the name service may keep a descriptor's number.
 - A main process has the parent pid 0, as under `docker exec`.
 - The faster proof by seccomp's strict mode is gone. `cat` exits in a fraction of the time of a Python process.

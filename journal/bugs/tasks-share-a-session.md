@@ -15,8 +15,7 @@ each task would also get the CPU share of a store member, which [has delayed com
 
 **Measured, and not built.** In C, an intermediate process that calls `setsid` and creates the command with `CLONE_PARENT` raised the CPU time
 of a start of `/bin/true` from 691, 641 and 552 µs to 876, 831 and 820 µs. That is more than twice a task's whole cost in the pilot,
-and every regrowth would pay it for each slot. The chain of `makecontext` calls that starts an init cannot replace `posix_spawn` there,
-because it cannot stop at a failed `chdir`.
+and every regrowth would pay it for each slot. The [child's calls](../child-calls.md) could now create that process, at that cost.
 
 **Test.** `test_each_task_has_its_own_session` in `tests/agent/test_former_owner.py` is expected to fail. It compares the
 session ids of two tasks; its predecessor required a task to lead its session.

@@ -33,6 +33,7 @@ PROC_MOUNT_FLAGS = 0xE  # MS_NOSUID, MS_NODEV and MS_NOEXEC.
 
 # The same on x86, Arm, POWER and RISC-V.
 _SYS_PIDFD_SEND_SIGNAL, _SYS_PIDFD_OPEN, _SYS_PIDFD_GETFD = 424, 434, 438
+SYS_CLOSE_RANGE = 436
 _CAPABILITY_HEADER = (ctypes.c_uint32 * 2)(0x20080522, 0)  # Version 3, and the calling thread.
 _CapabilitySets = ctypes.c_uint32 * 6  # Effective, permitted and inheritable: the low words, then the high.
 _SYSTEM_CALL_NAMES = ("keyctl", "setgroups", "setresgid", "setresuid")

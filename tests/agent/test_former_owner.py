@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import sys
 
 import pytest
 
@@ -69,5 +70,24 @@ def test_each_task_has_its_own_session():
                 pilot.launch(task_id, "read _ _ _ _ _ session _ < /proc/self/stat; echo $session >> sessions")
                 await pilot.receive_outcome(task_id)
             assert len(set((site.work_directory / "sessions").read_text().split())) == 2
+
+    asyncio.run(run_test())
+
+
+def test_flags_and_locks_of_standard_input_do_not_reach_the_next_owner():
+    program = "import fcntl, os; print(open('/proc/self/fdinfo/0').read()); "
+    program += "os.set_blocking(0, False); fcntl.flock(0, fcntl.LOCK_SH)"
+
+    async def run_test():
+        async with open_site() as site:
+            await site.start_daemon()
+            descriptions = []
+            for epoch in (1, 3):
+                pilot = await site.grant_to_pilot(epoch)
+                pilot.launch(epoch, (sys.executable, "-c", program))
+                lines = (await pilot.receive_outcome(epoch)).stdout.inline.splitlines()
+                descriptions.append([line for line in lines if line.startswith((b"flags", b"lock"))])
+                await site.revoke(epoch + 1)
+            assert descriptions[0] == descriptions[1] != []
 
     asyncio.run(run_test())

@@ -2,14 +2,16 @@
 
 import asyncio
 import os
+import resource
 import signal
 import sys
 
 import pytest
 
-from nodelease.agent.supervisor.posix_spawn import EncodedVariables, spawn_process
+from nodelease.agent.supervisor.process_creation import EncodedVariables, spawn_process
 from nodelease.protocol.attempts import AttemptId, Cancel
 from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.inheritance import LIMITS_VARIABLE, Inheritance, pack_variables
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import NodeReport, Probe, ProgramQuery, RankCommand, Revoke
 from tests.agent.harness import CURRENT_USER, open_patched_site, open_site, stop_process
@@ -272,6 +274,42 @@ def test_blocked_starts_continue_with_their_file_system_and_fail_with_it_as_faul
 
 
 @requires_fuse
+def test_blocked_start_with_a_low_descriptor_limit_delays_no_other_task(tmp_path):
+    inheritance = Inheritance(variables=pack_variables({LIMITS_VARIABLE.encode(): b"nofile:64"}))
+    prologue = """
+from nodelease.agent import main
+create_options = main.AgentOptions
+main.AgentOptions = lambda *arguments, **options: create_options(*arguments, **options | {"slots": 32})
+"""
+
+    async def run_tasks(file_system):
+        async with open_patched_site(prologue, shared_path=tmp_path) as site:
+            pilot = await site.grant_to_pilot(1)
+            for task_id in range(1, 21):  # Their pipes use every descriptor below the limit.
+                pilot.launch(task_id, ("sleep", "600"))
+            pilot.launch(21, "ulimit -Sn", inheritance=inheritance)
+            assert (await pilot.receive_outcome(21)).stdout.inline == b"64\n"
+            (file_system.backing_directory / "program").write_text("#!/bin/sh\n")
+            file_system.pause_server()
+            pilot.launch(22, (str(tmp_path / "mount/program"),), inheritance=inheritance)
+            pilot.launch(23, "true")
+            assert (await pilot.receive_outcome(23)).exit_code == 0
+            supervisor_pid = find_containment(site)["supervisor"]  # It also looks up the next owner's groups.
+            assert len(set(resource.prlimit(supervisor_pid, resource.RLIMIT_NOFILE))) == 1
+            file_system.resume_server()
+
+    with mount_slow_file_system(tmp_path / "mount") as file_system:
+        asyncio.run(run_tasks(file_system))
+
+
+def test_program_is_not_executed_after_a_failed_change_of_directory(tmp_path):
+    argv, defaults = ("sh", "-c", f"touch {tmp_path}/executed"), EncodedVariables({})
+    with pytest.raises(FileNotFoundError):
+        spawn_process("/bin/sh", argv, {}, defaults, str(tmp_path / "missing"), {}, {}, None)
+    assert not (tmp_path / "executed").exists()
+
+
+@requires_fuse
 def test_rank_whose_start_hangs_does_not_start_after_its_deadline(tmp_path):
     async def run_rank(file_system):
         async with open_patched_site("", shared_path=tmp_path) as site:
@@ -329,7 +367,7 @@ def test_spawn_passes_bytes_that_are_not_utf_8(tmp_path):
         argv = ("sh", "-c", 'echo "$0" "$NAME" "$DEFAULT" "${PWD##*/}"', text)
         defaults = EncodedVariables({"DEFAULT": text})
         pid = spawn_process(
-            "/bin/sh", argv, {"NAME": text}, defaults, str(tmp_path / text), {1: file.fileno()}
+            "/bin/sh", argv, {"NAME": text}, defaults, str(tmp_path / text), {1: file.fileno()}, {}, None
         )
     assert os.waitpid(pid, 0)[1] == 0
     assert (tmp_path / "output").read_bytes().split() == [b"caf\xe9"] * 4

@@ -354,18 +354,12 @@ def test_supervisor_is_replaced_between_grants_before_its_tags_run_out():
     asyncio.run(run_test())
 
 
-@pytest.mark.parametrize("has_closefrom", [True, False])
-def test_working_directory_cannot_be_a_descriptor_of_the_supervisor(has_closefrom):
-    prologue = (
-        "from nodelease.agent.supervisor import posix_spawn\nposix_spawn._add_closefrom_action = None\n"
-    )
-
+def test_working_directory_cannot_be_a_descriptor_of_the_supervisor():
     async def run_test():
         async with open_site() as site:
             # The check of private paths would refuse these, unless a symbolic link changes after it.
             site.config_path.write_text(site.config_path.read_text() + "node = {private_directories = []}\n")
-            script = AGENT_SCRIPT if has_closefrom else prologue + AGENT_SCRIPT
-            await site.start_daemon("-c", script, site.directory, site.agent_user)
+            await site.start_daemon("-c", AGENT_SCRIPT, site.directory, site.agent_user)
             pilot = await site.grant_to_pilot(1, user="nobody")
             for descriptor in range(3, 100):
                 pilot.launch(descriptor, ("/bin/pwd", "-P"), working_directory=f"/proc/self/fd/{descriptor}")

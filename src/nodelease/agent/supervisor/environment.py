@@ -10,7 +10,7 @@ import os
 from nodelease.agent.containment.private_directories import PrivateDirectories
 from nodelease.agent.containment.settings import NamespaceSettings
 from nodelease.agent.effects import StartProcess
-from nodelease.agent.supervisor.posix_spawn import EncodedVariables
+from nodelease.agent.supervisor.process_creation import EncodedVariables
 from nodelease.protocol.inheritance import RUN_NAMES_VARIABLE, Inheritance, unpack_variables
 from nodelease.protocol.message import Command
 

@@ -8,39 +8,19 @@ import contextlib
 import ctypes
 import errno
 import logging
-import mmap
 import os
 import select
 import shutil
 import signal
-from collections.abc import Sequence
 
 from nodelease import linux
 from nodelease.agent.containment.process_table import read_last_child
+from nodelease.agent.supervisor.child_calls import LibcCall, execute_in_child
 
 _PROGRAM_NAME = "cat"
 _MIN_FIRST_PID = 300  # The kernel's RESERVED_PIDS, to which its counter wraps around.
-_CLONE_VM_VFORK = 0x100 | 0x4000
-_CONTEXT_BYTES, _STACK_BYTES = 2**13, 2**16  # The first is above the size of ucontext_t on any architecture.
-_FAILED_EXEC_EXIT_CODE = 127
 
-_libc = ctypes.CDLL(None, use_errno=True)
-_nonblocking_libc = ctypes.PyDLL(None)  # Its calls keep the GIL.
 _logger = logging.getLogger(__name__)
-
-LibcCall = tuple[str, *tuple[int | bytes | ctypes.Array[ctypes.c_char_p], ...]]  # The name and the arguments.
-
-
-class _ContextHead(ctypes.Structure):
-    """The first members of ucontext_t."""
-
-    _fields_ = (
-        ("flags", ctypes.c_ulong),
-        ("link", ctypes.c_void_p),
-        ("stack", ctypes.c_void_p),
-        ("stack_flags", ctypes.c_int),
-        ("stack_bytes", ctypes.c_size_t),
-    )
 
 
 class Init:
@@ -76,18 +56,13 @@ class InitSpawner:
         search_path = os.pathsep.join((os.defpath, *os.get_exec_path()))
         if (path := shutil.which(_PROGRAM_NAME, path=search_path)) is None:
             raise OSError(errno.ENOENT, f"Not found in PATH={search_path}", _PROGRAM_NAME)
-        argv = (ctypes.c_char_p * 2)(_PROGRAM_NAME.encode())
+        self._path, self._argv = os.fsencode(path), (ctypes.c_char_p * 2)(_PROGRAM_NAME.encode())
         self._last_calls: list[LibcCall] = [
             ("prctl", linux.PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0),
             ("signal", signal.SIGCHLD, signal.SIG_IGN),
             ("dup2", 1, 2),
             *([("mount", b"proc", b"/proc", b"proc", linux.PROC_MOUNT_FLAGS, 0)] if mounts_proc else []),
-            ("execve", os.fsencode(path), argv, (ctypes.c_char_p * 1)()),
-            ("_exit", _FAILED_EXEC_EXIT_CODE),
         ]
-        # A context and a stack for each call, and one more for the start of the child.
-        self._memory = mmap.mmap(-1, (len(self._last_calls) + 3) * _STACK_BYTES, mmap.MAP_PRIVATE)
-        self._address = ctypes.addressof(ctypes.c_char.from_buffer(self._memory))
         self._last_pid_descriptor: int | None = None
         try:
             self._pid_count = int(linux.read_proc_file("sys/kernel/pid_max"))
@@ -106,32 +81,12 @@ class InitSpawner:
             offset = int.from_bytes(os.urandom(8)) % (self._pid_count - _MIN_FIRST_PID)
             last_pid = b"%d" % (_MIN_FIRST_PID + offset)
             calls.append(("pwrite", self._last_pid_descriptor, last_pid, len(last_pid), 0))
-        try:
-            pid = self._run_in_child([*calls, *self._last_calls])
-            error_number = ctypes.get_errno()
+        try:  # Only a member of a PID namespace can mount its /proc or set its next pid.
+            pid = execute_in_child(
+                [*calls, *self._last_calls], self._path, bytes(self._argv), bytes(ctypes.c_char_p())
+            )
+        except OSError as error:
+            raise OSError(error.errno, f"cannot start {_PROGRAM_NAME}: {error.strerror}") from None
         finally:
             os.close(reader)
-        init = Init(pid, writer, resources) if pid > 0 else None
-        if init is None or error_number:
-            raise OSError(error_number, f"cannot start {_PROGRAM_NAME}: {os.strerror(error_number)}")
-        return init
-
-    def _run_in_child(self, calls: Sequence[LibcCall]) -> int:
-        """Return the result of clone(2) once the child has made `calls`, which end with an exec.
-
-        Only a member of a PID namespace can mount its /proc or set its next pid, and posix_spawn has no such
-        action. The child shares this address space and this thread's errno, so it must run no Python: each
-        call is the function of a context of makecontext(3), whose successor is the next call's.
-        """
-        context = self._address
-        for name, *arguments in calls:
-            _nonblocking_libc.getcontext(ctypes.c_void_p(context))
-            head = _ContextHead.from_address(context)
-            head.link, head.stack = context + _STACK_BYTES, context + _CONTEXT_BYTES
-            head.stack_bytes = _STACK_BYTES - _CONTEXT_BYTES
-            words = [ctypes.c_long(each) if isinstance(each, int) else each for each in arguments]
-            _nonblocking_libc.makecontext(ctypes.c_void_p(context), getattr(_libc, name), len(words), *words)
-            context += _STACK_BYTES
-        ctypes.set_errno(0)
-        stack_top, first_context = ctypes.c_void_p(context + _STACK_BYTES), ctypes.c_void_p(self._address)
-        return int(_libc.clone(_libc.setcontext, stack_top, _CLONE_VM_VFORK | signal.SIGCHLD, first_context))
+        return Init(pid, writer, resources)

@@ -38,8 +38,7 @@ def run_supervisor(
     state = SharedState(settings, keeper_socket)
     keeper_socket.send(b"\0")  # Ready.
     while agent_socket.recv(1, socket.MSG_PEEK):
-        with state.inheritance_lock:  # Under a command's lower limit, the kernel could drop the descriptor.
-            containment_id, descriptor = linux.receive_descriptor(agent_socket, CONTAINMENT_ID_LENGTH)
+        containment_id, descriptor = linux.receive_descriptor(agent_socket, CONTAINMENT_ID_LENGTH)
         if descriptor is not None:
             function = partial(_serve_containment, state, containment_id.decode(), descriptor)
             try:

@@ -1,12 +1,13 @@
 """Creates the processes of a containment's commands. A hung file system blocks only the starts that need it.
 
-The search of PATH and posix_spawn are each a `Call`. The child inherits limits of the whole supervisor, so
-the event loop waits until the child exists. It never waits for a blocked exec.
+The search of PATH and `spawn_process` are each a `Call`. The child inherits the tag and the cgroup of the
+whole supervisor, so the event loop waits until the child exists. It never waits for a blocked exec.
 """
 
 import contextlib
 import errno
 import os
+import resource
 import time
 from collections.abc import Callable
 from functools import partial
@@ -18,7 +19,7 @@ from nodelease.agent.containment.private_paths import PrivatePaths
 from nodelease.agent.containment.process_table import ProcessTable
 from nodelease.agent.effects import StartProcess
 from nodelease.agent.supervisor.call_threads import Call, CallThreads
-from nodelease.agent.supervisor.posix_spawn import EncodedVariables, spawn_process
+from nodelease.agent.supervisor.process_creation import EncodedVariables, spawn_process
 from nodelease.agent.supervisor.revalidations import Revalidations
 from nodelease.agent.supervisor.shared_state import SharedState
 from nodelease.protocol.clock import read_clock_s
@@ -75,11 +76,9 @@ class Spawner:
         self._cgroups = cgroups
         self._private_paths = state.settings.namespaces.private_paths
         self._revalidations = Revalidations(threads)
-        self._descriptor_limit = state.descriptor_limit
+        self._default_limits = {resource.RLIMIT_NOFILE: state.command_descriptor_limits}
         self._inheritance_lock, self._is_lock_held = state.inheritance_lock, False
         self._cgroup_context = contextlib.ExitStack()
-        self._umask = os.umask(0)
-        os.umask(self._umask)
 
     def start_process(self, spawn: Spawn) -> None:
         """The leader must have switched to the owner's account."""
@@ -110,7 +109,7 @@ class Spawner:
             return
         spawn.path = path
         call = Call(
-            partial(_call_spawn, spawn),
+            partial(_call_spawn, spawn, self._default_limits),
             partial(self._finish_spawn, spawn),
             partial(self._prepare_spawn, spawn),
             partial(self._await_fork, spawn),
@@ -134,10 +133,6 @@ class Spawner:
         self._process_table.tag_children(spawn.tag)
         if self._cgroups:
             self._cgroup_context.enter_context(self._cgroups.enter_attempt(spawn.tag, spawn.start.limits))
-        limits = compute_limits(spawn.command.inheritance)
-        spawn.descriptors = self._descriptor_limit.apply_inherited_limits(spawn.descriptors, limits)
-        if spawn.command.inheritance is not None and spawn.command.inheritance.umask is not None:
-            os.umask(spawn.command.inheritance.umask)
         return True
 
     def _wait_for_lock(self) -> None:
@@ -152,8 +147,6 @@ class Spawner:
 
     def _record_fork(self, spawn: Spawn, pid: int | None) -> None:
         if self._is_lock_held:
-            os.umask(self._umask)
-            self._descriptor_limit.restore_limits()
             if self._cgroups:
                 self._cgroup_context.close()
             self._is_lock_held = False
@@ -173,7 +166,7 @@ class Spawner:
             spawn.on_end(error)
 
 
-def _call_spawn(spawn: Spawn) -> int:
+def _call_spawn(spawn: Spawn, default_limits: dict[int, tuple[int, int]]) -> int:
     command = spawn.command
     affinity = os.sched_getaffinity(0) if spawn.start.cpu_indices else None  # Of this thread.
     try:
@@ -187,6 +180,8 @@ def _call_spawn(spawn: Spawn) -> int:
             spawn.defaults,
             command.working_directory,
             spawn.descriptors,
+            default_limits | compute_limits(command.inheritance),
+            None if command.inheritance is None else command.inheritance.umask,
         )
     finally:
         if affinity is not None:
@@ -235,7 +230,7 @@ def _find_program(spawn: Spawn) -> str:
 
 
 def _raise_cause(error: OSError, spawn: Spawn) -> None:
-    """posix_spawn does not say whether chdir or execve has failed."""
+    """`spawn_process` does not say whether chdir or execve has failed."""
     command, path = spawn.command, spawn.path
     try:
         os.stat(os.path.join(command.working_directory, "."))
