@@ -91,6 +91,22 @@ def test_full_disk_keeps_the_written_part_and_the_cause(free_bytes, expected_byt
     asyncio.run(run_task())
 
 
+def test_command_runs_on_when_its_failed_copy_outlasts_the_idle_timeout_of_the_copier():
+    prologue = "from nodelease.agent.output import copier_handle\ncopier_handle.IDLE_TIMEOUT_S = 0.01\n"
+    script = "echo data; until test -e failed; do sleep 0.01; done; sleep 0.2; "
+    script += f"head -c {2 * MAX_SEGMENT_COUNT * SEGMENT_BYTES} /dev/zero"
+
+    async def run_rank():
+        async with open_patched_site(FULL_DISK_SCRIPT.format(0) + prologue) as site:
+            start_rank(site, script)
+            error = "cannot write to output_directory: No space left on device"
+            await site.scheduler.receive(NodeReport, output_error=error)
+            (site.work_directory / "failed").touch()
+            assert (await site.scheduler.receive(NodeReport, exit_code=0)).output_error == error
+
+    asyncio.run(run_rank())
+
+
 def test_rank_reports_a_write_that_fails_only_at_the_sync():
     async def run_rank():
         async with open_patched_site(FAILED_SYNC_SCRIPT) as site:
@@ -273,6 +289,39 @@ linux.mount_file_system("tmpfs", f"{{sys.argv[1]}}/run/staging", "{options}")
     async def run_task():
         async with open_patched_site(prologue) as site:
             pilot = await site.grant_to_pilot(1, user="nobody")
+            pilot.launch(1, "seq 4000000")
+            output = (await pilot.receive_outcome(1)).stdout
+            assert output.error == ""
+            assert Path(output.path).read_bytes() == subprocess.check_output(["seq", "4000000"])
+
+    asyncio.run(run_task())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to mount a small file system")
+@pytest.mark.parametrize("disk_size", ["100k", "100m"])
+def test_copier_that_dies_after_the_deletion_of_a_segment_loses_no_output(disk_size):
+    prologue = f"""
+import os, sys, time
+from nodelease import linux
+from nodelease.agent.output import copier_handle, staging
+linux.enter_mount_namespace()
+os.makedirs(f"{{sys.argv[1]}}/run/staging")
+linux.mount_file_system("tmpfs", f"{{sys.argv[1]}}/run/staging", "size={disk_size}")
+copier_handle._RETRY_INTERVAL_S = 0.01
+def unlink(name, *, dir_fd=None, original=os.unlink):
+    original(name, dir_fd=dir_fd)
+    if str(name).startswith("nodelease-") and name.endswith(".0"):
+        os._exit(1)
+os.unlink = unlink
+def create_segment(self, original=staging.StagedFile._create_segment):
+    time.sleep(0.5 * (self.size_bytes == staging.SEGMENT_BYTES))  # The copier reaches the first one's end.
+    return original(self)
+staging.StagedFile._create_segment = create_segment
+"""
+
+    async def run_task():
+        async with open_patched_site(prologue) as site:
+            pilot = await site.grant_to_pilot(1)
             pilot.launch(1, "seq 4000000")
             output = (await pilot.receive_outcome(1)).stdout
             assert output.error == ""

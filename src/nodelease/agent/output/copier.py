@@ -41,6 +41,7 @@ class FollowStream(Message):
     """Copies the stream as it grows. It is answered by the first error, or by the end of the copy."""
 
     job: CopyJob
+    ignores_errors: bool = False
 
 
 class SyncStream(Message):
@@ -213,6 +214,7 @@ class _Copy:
         self._staging = StagingDirectory(run_directory).open_disk()
         self._descriptor: int | None = None
         self._directory_descriptor: int | None = None
+        self._first_index = 0  # Of the segments that exist.
         self._offset = 0
         self._kept_bytes = 0  # Of the target. They are not written again.
         self._has_unsynced_data = False
@@ -220,7 +222,8 @@ class _Copy:
 
     def run(self, *, is_append_only: bool) -> None:
         indices = self._staging.list_segment_indices(self._job)
-        self._offset = indices[0] * SEGMENT_BYTES if indices else 0
+        self._first_index = indices[0] if indices else 0
+        self._offset = self._first_index * SEGMENT_BYTES
         with self._record_error():
             output_directory = Path(self._job.path).parents[2]
             require_mounted_directory(output_directory)
@@ -237,6 +240,7 @@ class _Copy:
         max_interval_s = _MAX_RANK_POLL_INTERVAL_S if self._job.is_rank_log else _MAX_TASK_POLL_INTERVAL_S
         interval_s = 0.0
         followers: list[_Reply] = []
+        error_followers: list[_Reply] = []
         while True:
             try:
                 request, send_reply = self.requests.get(timeout=interval_s)
@@ -246,17 +250,17 @@ class _Copy:
             interval_s = min(max_interval_s, max(_MIN_POLL_INTERVAL_S, 0 if byte_count else 2 * interval_s))
             interval_s *= byte_count < SEGMENT_BYTES
             if isinstance(request, FollowStream):
-                followers.append(send_reply)
+                (followers if request.ignores_errors else error_followers).append(send_reply)
             elif request is not None and request.is_final:
                 reply = self._finish(request.min_size_bytes)
-                for send in (*followers, send_reply):
+                for send in (*followers, *error_followers, send_reply):
                     send(reply)
                 return
             elif request is not None:
                 self._sync(request.min_size_bytes)
                 send_reply(CopierReply(self._error))
-            while self._error and followers:
-                followers.pop()(CopierReply(self._error))
+            while self._error and error_followers:
+                error_followers.pop()(CopierReply(self._error))
 
     @contextlib.contextmanager
     def _record_error(self) -> Iterator[None]:
@@ -339,13 +343,15 @@ class _Copy:
             if (descriptor := self._staging.open_segment(self._job, index)) is None:
                 break
             with open(descriptor, "rb", buffering=0) as segment:
+                if self._first_index < index:  # Only now, because a successor resumes at the first segment.
+                    self._sync(self._offset)
+                    self._staging.delete_file(f"{self._name}.{self._first_index}")
+                    self._first_index = index
                 segment.seek(offset)
                 while data := segment.read(MAX_CHUNK_BYTES):
                     self._write_data(data)
             if self._offset < (index + 1) * SEGMENT_BYTES:
                 break
-            self._sync(self._offset)
-            self._staging.delete_file(f"{self._name}.{index}")
         return self._offset - first_offset
 
     def _write_data(self, data: bytes) -> None:

@@ -50,9 +50,12 @@ class OutputSaver:
 
     def follow_stream(self, job: CopyJob) -> None:
         async def await_error() -> None:
-            error = (await self._get_copier(job.owner).send_request(FollowStream(job))).error
-            if error and job.is_rank_log:
-                self._on_rank_error(job.epoch, error)
+            copier = self._get_copier(job.owner)
+            if error := (await copier.send_request(FollowStream(job))).error:
+                if job.is_rank_log:
+                    self._on_rank_error(job.epoch, error)
+                # A copier runs only while it has a request, and without one the command would block.
+                await copier.send_request(FollowStream(job, ignores_errors=True))
 
         if job not in self._streams:
             self._streams[job] = _Stream(self._start_task(await_error()))

@@ -1,7 +1,7 @@
 """The local files in `RUN_DIRECTORY/staging/files` through which output passes from a supervisor to a copier.
 
 A stream has the manifest `NAME`, which holds its `CopyJob`, and the segments `NAME.0`, `NAME.1` and so on.
-The supervisor appends to the last segment. The copier deletes each full one after it has synced its copy.
+The supervisor appends to the last segment. The copier deletes each earlier one once its copy is synced.
 A segment that the disk does not take is in the machine's /dev/shm instead.
 """
 
@@ -100,7 +100,8 @@ class StagingDirectory:
         return any(os.access(name, os.F_OK, dir_fd=descriptor) for descriptor in self._list_descriptors())
 
     def delete_file(self, name: str) -> None:
-        for descriptor in self._list_descriptors():
+        """The file on disk goes first: it can be an incomplete one, which that in memory hides."""
+        for descriptor in reversed(self._list_descriptors()):
             with contextlib.suppress(OSError):
                 os.unlink(name, dir_fd=descriptor)
 
