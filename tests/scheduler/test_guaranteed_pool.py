@@ -159,6 +159,26 @@ def test_reservation_is_refused_if_the_nodes_do_not_arrive(cluster):
     assert cluster.list_acquisitions() == []
 
 
+def test_reservation_takes_no_node_of_a_running_job():
+    cluster = GuaranteedCluster()
+    cluster.guarantee = GuaranteeTerms(max_lifetime_s=YEAR_S, lead_s=None)
+    cluster.sync_pool(node_groups=NODE_GROUPS)
+    cluster.add_holders("h1", is_firm=False, lifetime_s=10 * HOUR_S)
+    cluster.submit_job(1, walltime_s=2 * HOUR_S)
+    cluster.advance_time(5)
+
+    def list_exclusions(kind):
+        return [each.excluded_nodes for each in cluster.sync_pool().acquisitions if each.kind == kind]
+
+    assert not cluster.reserve_nodes(spec := cluster.create_spec(1, 3 * HOUR_S))
+    assert list_exclusions("query") == [[]]
+    cluster.answer_acquisition()
+    assert cluster.reserve_nodes(spec)
+    assert list_exclusions("standing") == [["h1"]]
+    assert not cluster.reserve_nodes(cluster.create_spec(1, HOUR_S, "earlier"))
+    assert list_exclusions("query") == [["h1"], []]
+
+
 def test_later_reservations_get_holders_only_at_the_lead_time(cluster):
     for index, (name, expected_count) in enumerate((("first", 2), ("second", 2), ("overlapping", 4))):
         spec = cluster.create_spec(2, (3, 12, 4)[index] * HOUR_S, name)

@@ -347,6 +347,15 @@ def test_release_of_a_transfer_waits_for_the_end_of_its_job(cluster):
     assert cluster.get_run("u1").state == "cancelled"
 
 
+@pytest.mark.parametrize("state", ["failed", "succeeded"])
+def test_release_does_not_hide_an_earlier_end_of_the_job(cluster, state):
+    cluster.report_job("held")
+    cluster.report_job("running")
+    cluster.scheduler.cancel_run(cluster.scheduler.get_run("urgent", "u1"), cluster.now_s)
+    cluster.report_job(state, has_ended_before_cancellation=True)
+    assert cluster.get_run("u1").state == state
+
+
 def test_batch_script_needs_an_urgent_partition_and_time():
     with pytest.raises(InvalidInputError, match="urgent_partition"):
         Cluster(1).request_urgent(1, is_batch_script=True)

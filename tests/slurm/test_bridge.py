@@ -459,3 +459,12 @@ def test_new_holder_on_the_node_of_an_unreported_script_is_not_released():
     driver.add_holders("used")
     assert driver.run_until_change(5) is None
     assert driver.report.released_holder_ids == []
+
+
+@pytest.mark.parametrize("has_crashed", [False, True], ids=["CANCELLED", "FAILED"])
+def test_report_says_whether_a_released_script_had_already_failed(has_crashed):
+    driver = Driver()
+    driver.jobs, driver.script_states = [replace(HELD_JOB, state="failed", has_crashed=has_crashed)], {}
+    driver.set_transfer(job_id="9", nodes=["n1"], is_started=True, is_cancelled=True)
+    driver.run_until_change(1)
+    assert [report.has_ended_before_cancellation for report in driver.report.transfers] == [has_crashed]

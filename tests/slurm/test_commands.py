@@ -2,6 +2,9 @@
 
 import os
 import pwd
+import select
+import subprocess
+import sys
 from types import SimpleNamespace
 
 import pytest
@@ -159,3 +162,13 @@ def test_transfer_of_a_root_alias_is_refused(monkeypatch, tmp_path):
     system = SlurmSystem(SimpleNamespace(job_name="nl"), tmp_path / "site.toml", tmp_path)
     with pytest.raises(InvalidInputError, match="user='toor' has user id 0"):
         system.submit_transfer(SimpleNamespace(user="toor"), 10)
+
+
+def test_holder_dies_with_its_parent(tmp_path):
+    """The holder blocks on its configuration."""
+    os.mkfifo(config_path := tmp_path / "site.toml")
+    argv = [sys.executable, "-m", "nodelease.integrations.slurm.holder", config_path, "holder"]
+    parent = subprocess.Popen(["sh", "-c", '"$@"; true', "sh", *argv], stdout=subprocess.PIPE)
+    with parent, config_path.open("w"):
+        parent.kill()
+        assert select.select([parent.stdout], [], [], 60)[0], "the holder still has its output open"

@@ -107,6 +107,15 @@ def test_queries_of_many_reservations_delay_no_script_and_no_holder_and_follow_a
     assert isinstance(driver.run_until_change(), AcquireNodes)
 
 
+def test_waiting_holders_are_replaced_when_an_excluded_node_becomes_available():
+    driver = create_driver(replace(STANDING, excluded_nodes=["n1"]))
+    call = driver.run_until_change()
+    assert call.order.excluded_nodes == {"n1"}
+    add_waiting_jobs(driver, call)
+    driver.state_fields = {"acquisitions": [STANDING]}
+    assert driver.run_until_change().order.excluded_nodes == set()
+
+
 def test_waiting_holders_are_replaced_with_an_overlap():
     driver = create_driver(STANDING)
     job_ids = add_waiting_jobs(driver, driver.run_until_change())

@@ -23,8 +23,9 @@ DEFAULT_FIELDS = {
     "State": "UP",
 }
 QOS_RECORDS = {
-    "low": {"Preempt": "", "GraceTime": "00:01:00"},
-    "high": {"Preempt": "low", "GraceTime": "00:00:00"},
+    "low": {"Preempt": "", "PreemptMode": "cluster", "GraceTime": "00:01:00"},
+    "high": {"Preempt": "low", "PreemptMode": "cluster", "GraceTime": "00:00:00"},
+    "mutual": {"Preempt": "", "PreemptMode": "within,cancel", "GraceTime": "00:00:00"},
 }
 
 
@@ -74,6 +75,7 @@ def test_configuration_of_the_manual_passes():
         ("PartitionName=urgent MaxTime=04:00:00", "warning"),
         ("PartitionName=urgent MaxNodes=10", "warning"),
         ("PartitionName=batch MaxTime=UNLIMITED", "warning"),
+        ("PartitionName=batch PreemptMode=GANG,SUSPEND", "error"),
         ("PartitionName=pool GraceTime=0", "warning"),
         ("SlurmctldParameters=(null)", "error"),
         ("SchedulerParameters=(null)", "warning"),
@@ -83,6 +85,11 @@ def test_printed_line_repairs_the_configuration(change, status):
     [finding] = list_findings(change)
     assert finding.status == status
     assert [finding.status for finding in list_findings(change, finding.detail.rpartition(": ")[2])] == ["ok"]
+
+
+def test_preemptible_holders_may_suspend_no_job():
+    findings = list_findings("PartitionName=batch PriorityTier=0 PreemptMode=SUSPEND")
+    assert {finding.detail.split()[2] for finding in findings} == {"'pool'", "'loan'", "'urgent'"}
 
 
 def test_missing_partition_is_printed_whole():
@@ -97,6 +104,14 @@ def test_missing_partition_is_printed_whole():
         ("PreemptMode=CANCEL", {"urgent_partition": None}, 'urgent_partition = "urgent"'),
         ("PreemptType=preempt/qos", {}, "needs [pool] urgent_qos"),
         ("PreemptType=preempt/qos", {"urgent_qos": "low"}, "'high' can preempt"),
+        ("PreemptType=preempt/qos", {"urgent_qos": "mutual"}, "PreemptMode=WITHIN"),
+        ("PreemptType=preempt/qos PreemptMode=WITHIN,CANCEL", {"urgent_qos": "high"}, "PreemptMode=WITHIN"),
+        (
+            "PreemptType=preempt/qos PreemptMode=GANG,SUSPEND",
+            {"urgent_qos": "high"},
+            "qos low set PreemptMode",
+        ),
+        ("PartitionName=batch PreemptMode=SUSPEND", {}, "beside suspended jobs"),
     ],
 )
 def test_pool_without_a_guarantee_is_an_error(change, pool, expected_text):

@@ -34,6 +34,7 @@ class TransferReport(Spec, frozen=True, kw_only=True):
     job_id: ShortText | None = None
     reason: str | None = None
     requirements: ScriptRequirements = ScriptRequirements()  # Of a held job.
+    has_ended_before_cancellation: bool = False
 
     def __post_init__(self) -> None:
         force_setattr(self, "reason", self.reason and truncate_text(self.reason))

@@ -10,6 +10,7 @@ from nodelease.protocol.pool import AcquisitionReport, NodeType, ScriptRequireme
 
 # A shortened holder still ends before the maintenance if it waits this long, and is then submitted anew.
 # With --time-min instead, Slurm's backfill gave the elements of an array the minimum.
+PARENT_PID_VARIABLE = "NODELEASE_HOLDER_PARENT_PID"
 RESUBMISSION_INTERVAL_S = 240.0
 MAINTENANCE_MARGIN_S = RESUBMISSION_INTERVAL_S + 60.0
 

@@ -27,6 +27,7 @@ from nodelease.directory_markers import require_mounted_directory
 from nodelease.integrations.slurm.acquisitions import NodeAcquirer, format_exclusion
 from nodelease.integrations.slurm.allocation import parse_time_left
 from nodelease.integrations.slurm.batch_system import (
+    PARENT_PID_VARIABLE,
     HolderKind,
     Job,
     JobKind,
@@ -49,7 +50,7 @@ from nodelease.integrations.slurm.command_line import (
     show_records,
 )
 from nodelease.integrations.slurm.node_types import apply_pool_settings, read_memory_request, read_node_types
-from nodelease.integrations.slurm.policy import read_configuration, read_policy, read_settings
+from nodelease.integrations.slurm.policy import get_holder_qos, read_configuration, read_policy, read_settings
 from nodelease.integrations.slurm.requirements import TASKS_PER_NODE_KEY, parse_count
 from nodelease.integrations.slurm.script_files import ScriptFileChecker
 from nodelease.integrations.slurm.scripts import (
@@ -129,9 +130,12 @@ class SlurmSystem:
             time.sleep(MOUNT_POLL_INTERVAL_S)
 
     def _check_partitions(self) -> None:
-        pool, settings = self._pool, read_settings()
+        pool, configuration = self._pool, read_configuration()
+        settings = configuration.settings
         for name in {pool.partition, pool.loan_partition or pool.partition}:
             partition = _read_partition(name)
+            if suspension := configuration.find_suspension(name, get_holder_qos(pool)):
+                raise InvalidInputError(suspension)
             check_partition(partition, pool.holder_time_limit_s if name == pool.partition else 0.0)
             grace_s = get_grace_s(settings, partition)
             if grace_s and "send_user_signal" not in " ".join(settings.values()):
@@ -403,8 +407,9 @@ class SlurmSystem:
             *options,
             *format_exclusion(self._pool, excluded_nodes),
         ]
+        script = f"#!/bin/sh\nexport {PARENT_PID_VARIABLE}=$PPID\nexec {shlex.join(program)}\n"
         try:
-            output = run_command(argv, stdin=os.fsencode(f"#!/bin/sh\nexec {shlex.join(program)}\n"))
+            output = run_command(argv, stdin=os.fsencode(script))
         except UnavailableError as error:
             if re.search(JOB_LIMIT_PATTERN, str(error)):
                 raise JobLimitError(str(error)) from None

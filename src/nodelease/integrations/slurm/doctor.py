@@ -16,7 +16,7 @@ from nodelease.integrations.slurm.commands import (
     has_spaced_passes,
 )
 from nodelease.integrations.slurm.holder import END_MARGIN_S
-from nodelease.integrations.slurm.policy import Configuration, read_configuration
+from nodelease.integrations.slurm.policy import Configuration, get_holder_qos, read_configuration
 from nodelease.protocol.errors import InvalidInputError, UnavailableError
 
 CHECK = "slurm"
@@ -76,6 +76,8 @@ def _check_holder_partitions(config: SiteConfig, slurm: Configuration) -> Iterat
         except InvalidInputError as error:
             yield Finding(CHECK, "error", str(error))
             continue
+        if suspension := slurm.find_suspension(name, get_holder_qos(pool)):
+            yield Finding(CHECK, "error", suspension)
         if (
             name == pool.partition
             and parse_time_left(slurm.partitions[name]["MaxTime"]) < pool.holder_time_limit_s // 60 * 60
@@ -122,6 +124,8 @@ def _check_guarantee(config: SiteConfig, slurm: Configuration) -> Iterator[Findi
     partition = slurm.partitions[name]
     if slurm.is_preemptible(name):
         yield _require_setting("error", "guaranteed holders would be preemptible", name, "PreemptMode=OFF")
+    elif suspension := slurm.find_suspension(name, pool.urgent_qos):
+        yield Finding(CHECK, "error", suspension)
     elif defect := slurm.find_guarantee_defect(pool):
         remedy = "`sacctmgr add qos NAME Preempt=HOLDERS_QOS`, allow it to the bridge, and add to [pool]"
         yield Finding(CHECK, "error", f'{defect}; run {remedy}: urgent_qos = "NAME"')

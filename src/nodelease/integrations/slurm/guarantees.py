@@ -256,5 +256,6 @@ def _is_review(acquisition: Acquisition) -> bool:
 def _format_job_key(acquisition: Acquisition, now_s: float) -> str:
     """A new key replaces the waiting holders, whose nodes and time limit may no longer be possible."""
     if acquisition.kind == "standing":
-        return STANDING_PREFIX + format_key((acquisition.key, now_s // RESUBMISSION_INTERVAL_S))
+        interval_index = now_s // RESUBMISSION_INTERVAL_S
+        return STANDING_PREFIX + format_key((acquisition.key, interval_index, *acquisition.excluded_nodes))
     return ("" if acquisition.is_stored else UNSTORED_PREFIX) + format_key(acquisition.key)

@@ -2,7 +2,7 @@
 
 Usage: python -m nodelease.integrations.slurm.holder SITE_CONFIG holder|short|loan|guaranteed [GRACE_S]
 
-Without GRACE_S, Slurm never preempts the job.
+Without GRACE_S, Slurm never preempts the job. `PARENT_PID_VARIABLE` has the pid of its slurmstepd.
 """
 
 import math
@@ -16,11 +16,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from nodelease import linux
 from nodelease.agent.deadlines import HOLDER_EXIT_TIMEOUT_S
 from nodelease.agent.main import AgentOptions, run_agent
 from nodelease.agent.site.holder_exit import HolderOptions
 from nodelease.config import load_site_config
 from nodelease.integrations.slurm.allocation import JOB_STATE_COMMAND, SlurmAllocation
+from nodelease.integrations.slurm.batch_system import PARENT_PID_VARIABLE
 from nodelease.integrations.slurm.command_line import parse_records, show_records
 from nodelease.integrations.slurm.node_types import (
     apply_pool_settings,
@@ -119,6 +121,8 @@ def run_holder(config_path: Path, kind: str, grace_s: float | None) -> int:
 
 
 if __name__ == "__main__":
+    # Without its slurmstepd, Slurm signals nothing when the job ends, and starts the node's next job.
+    linux.bind_to_parent(int(os.environ.pop(PARENT_PID_VARIABLE, os.getppid())))
     path, kind, *grace = sys.argv[1:]
     try:
         exit_code = run_holder(Path(path), kind, float(grace[0]) if grace else None)

@@ -86,6 +86,28 @@ class Configuration:
         value = self.settings.get("OverTimeLimit", "0") if value == "NONE" else value
         return math.inf if value == "UNLIMITED" else 60.0 * int(value.split()[0])
 
+    def find_suspension(self, name: str, qos: str | None) -> str | None:
+        """Describe which jobs a holder of that partition and QOS would suspend. They stay on their nodes."""
+        if self.has_qos_preemption:
+            victims = self.qos_records.get(qos or "", {}).get("Preempt", "").split(",")
+            for victim in filter(self.qos_records.__contains__, victims):
+                if "SUSPEND" in self._list_qos_modes(victim):
+                    remedy = f"sacctmgr modify qos {victim} set PreemptMode=requeue"
+                    return f"holders of {qos=} would run beside suspended jobs; run: {remedy}"
+        tier = int(self.partitions[name]["PriorityTier"])
+        for other in filter(self.is_preemptible, self.list_competing_partitions(name)):
+            fields = self.partitions[other]
+            if int(fields["PriorityTier"]) < tier and "SUSPEND" in fields["PreemptMode"].split(","):
+                remedy = f"PartitionName={other} PreemptMode=REQUEUE"
+                return f"holders of {name!r} would run beside suspended jobs; set in slurm.conf: {remedy}"
+        return None
+
+    def _list_qos_modes(self, qos: str) -> list[str]:
+        modes = self.qos_records[qos]["PreemptMode"].upper().split(",")
+        has_own_mode = not {"CANCEL", "REQUEUE", "SUSPEND"}.isdisjoint(modes)
+        cluster_modes = self.settings["PreemptMode"].upper().split(",")
+        return modes + [mode for mode in cluster_modes if mode == "WITHIN" or not has_own_mode]
+
     def find_guarantee_defect(self, pool: Pool) -> str | None:
         """Return why a holder in `urgent_partition` would not be guaranteed."""
         if (name := pool.urgent_partition) is None:
@@ -93,12 +115,16 @@ class Configuration:
         mode = self.get_partition(name)["PreemptMode"]
         if self.is_preemptible(name):
             return f"urgent_partition={name!r} has PreemptMode={mode}, expected OFF"
+        if suspension := self.find_suspension(name, pool.urgent_qos):
+            return suspension
         if not self.has_qos_preemption:
             return None
         if (qos := pool.urgent_qos) is None:
             return "PreemptType=preempt/qos needs [pool] urgent_qos"
         if qos not in self.qos_records:
             return f"urgent_qos={qos!r} is not among Slurm's {list(self.qos_records)}"
+        if "WITHIN" in self._list_qos_modes(qos):
+            return f"urgent_qos={qos!r} or the cluster has PreemptMode=WITHIN, so its jobs preempt each other"
         names = [name for name, fields in self.qos_records.items() if qos in fields["Preempt"].split(",")]
         return f"the QOS {names[0]!r} can preempt urgent_qos={qos!r}" if names else None
 
@@ -114,6 +140,14 @@ class Configuration:
         return (grace_s and grace_s + GRACE_CHECK_INTERVAL_S) + int(self.settings["KillWait"].split()[0])
 
 
+def get_holder_qos(pool: Pool) -> str | None:
+    """Return that of the holders that are not guaranteed, unless it is the account's default."""
+    names = (
+        option.partition("=")[2] for option in reversed(pool.submit_options) if option.startswith("--qos=")
+    )
+    return next(names, None)
+
+
 def read_settings() -> dict[str, str]:
     return dict(re.findall(r"^(\w+) += (.*)$", run_command(["scontrol", "show", "config"]), re.MULTILINE))
 
@@ -121,7 +155,7 @@ def read_settings() -> dict[str, str]:
 def read_configuration() -> Configuration:
     settings, qos_records = read_settings(), {}
     if settings["PreemptType"] == "preempt/qos":
-        keys = ("Name", "Preempt", "GraceTime")
+        keys = ("Name", "Preempt", "PreemptMode", "GraceTime")
         output = run_command(
             ["sacctmgr", "--noheader", "--parsable2", "show", "qos", f"format={','.join(keys)}"]
         )

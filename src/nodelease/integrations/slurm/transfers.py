@@ -144,7 +144,17 @@ class TransferPlanner:
             return None  # Only the script's state shows whether it has started, and how it has ended.
         if transfer.job_id is not None and (job is None or job.state != "held" or self._is_decided(transfer)):
             state, reason = self._explain_job(transfer, job)
-            return state and TransferReport(key=key, state=state, job_id=transfer.job_id, reason=reason)
+            # Slurm gives a job that it cancels none of these states, whatever its exit code.
+            has_own_end = job is not None and (
+                job.state == "succeeded" or job.has_crashed or job.timeout_after_s > 0
+            )
+            return state and TransferReport(
+                key=key,
+                state=state,
+                job_id=transfer.job_id,
+                reason=reason,
+                has_ended_before_cancellation=transfer.is_cancelled and has_own_end and state != "refused",
+            )
         if job is None:
             reason = progress.error or "the batch system does not list the submitted job"
             is_refused = progress.submission_count >= MAX_SUBMISSION_COUNT

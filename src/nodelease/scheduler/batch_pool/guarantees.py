@@ -126,9 +126,18 @@ def _create_reservation_acquisition(
         remaining_s=deadline_time_s - ledger.now_s,
         start_after_s=0.0 if lead_s is None else max(0.0, demand.start_time_s - lead_s - ledger.now_s),
         group_keys=list_group_keys(ledger, demand.constraints),
-        excluded_nodes=excluded_names or [],
+        excluded_nodes=_list_committed_names(ledger, deadline_time_s)
+        if excluded_names is None
+        else excluded_names,
         is_stored=key == demand.id,
     )
+
+
+def _list_committed_names(ledger: Ledger, time_s: float) -> list[str]:
+    """Return the preemptible nodes that a run or a loan may have until after `time_s`."""
+    nodes = [node for run in ledger.open_runs.values() for node in run.nodes.values()]
+    nodes += (node for pilot in ledger.running_pilots.values() for node in pilot.loaned_nodes.values())
+    return sorted(node.name for node in nodes if not node.description.is_firm and node.end_time_s > time_s)
 
 
 def _may_lack_nodes(ledger: Ledger, demand: Demand) -> bool:
@@ -197,6 +206,7 @@ def _iterate_standing_acquisitions(
                     node_count=part_count,
                     lifetime_s=lifetime_s,
                     group_keys=group_keys,
+                    excluded_nodes=[] if nodes else _list_committed_names(ledger, -math.inf),
                     script_nodes=nodes,
                 )
 

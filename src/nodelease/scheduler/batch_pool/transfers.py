@@ -130,7 +130,7 @@ def _apply_job_state(ledger: Ledger, run: Run, transfer: TransferRecord, report:
     decommission_transferred_nodes(ledger, run)
     if report.state == "running":
         return
-    if transfer.is_cancelled and report.state != "unknown":
+    if transfer.is_cancelled and report.state != "unknown" and not report.has_ended_before_cancellation:
         end_run(ledger, run, "cancelled", "released")
     elif report.state == "succeeded" or (report.state == "refused" and record.state == "starting"):
         end_run(ledger, run, report.state, report.reason)
