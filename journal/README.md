@@ -14,6 +14,7 @@ are those of their time. [bugs/](bugs) has the cause and the fix of single bugs,
 - [Store calls, fenced writes and the election](store-calls-and-election.md)
 - [A checksum for each stored value](store-checksums.md)
 - [A corrupt member, lost renames and the default etcd](store-integrity.md)
+- [Replacing a Raft leader that commits nothing](store-watchdog.md)
 - [The store's start gate](store-start-gate.md)
 - [The site's id, and the generation of a restore](site-id-and-generations.md)
 - [Jobs and requests after a restore](runs-after-a-restore.md)

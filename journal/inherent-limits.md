@@ -75,7 +75,7 @@ Each was checked for a loss of data or a false answer.
 | A late `AsyncClient` | [A starved process](gray-fault-latency.md#a-late-asyncclient) cannot answer | A limit |
 | An agent stops before its rank's start | A replacement needs a time before the deadline after which the first rank cannot start, and grants whose nodes can change | An expected failure |
 | Gray faults of the leader and of the store | In the simulator a request starts within 0.6 s if the leader is cut from the nodes, 1 s if each call of the store takes 0.3 s, and 5.1 to 5.6 s under both | An expected failure |
-| Several pilots overshoot the quota | Dividing the free space by the pilots would refuse one large submission to an empty store. A fix needs a reservation in the store | An expected failure |
+| Several pilots overshoot the quota | Dividing the free space by the pilots would refuse one large submission to an empty store. A fix needs a reservation in the store | [Fixed](bugs/several-pilots-overshoot-quota.md) |
 
 ## The open bugs of 0.5.0, once more
 
@@ -88,5 +88,5 @@ sentences about losses, repeats and hangs, and each that was found states a limi
 | False successes, failures and statements | Fixed with tests. The 869 repeats were [the gate's error](probe-and-gate.md#869-repeated-tasks-under-starved-model-agents) |
 | Gray faults, bursts and the planner's seeds | Fixed with tests. Requests that miss under overlapping faults, even with every rank started, and the long step of a huge grant are known issues |
 | Slurm | Fixed with tests. A hung sync before a script and the end of a holder are limits |
-| Resources and waiting | Fixed with tests. The shared session, the output of 0.4.0's lost attempts and the quota of several pilots are known issues |
+| Resources and waiting | Fixed with tests. The shared session and the output of 0.4.0's lost attempts are known issues |
 | Temporary files in a tmpfs take memory | The manual lacked it, and now says so |

@@ -30,6 +30,6 @@ would, but it idles that pilot's nodes until a purge, and was not built.
 
 **Third fix.** One submission of 70% of a small quota was accepted at a reading of 1%, and a flood of results ran for 0.5 s on an old
 reading. A pilot now adds the new submission, its uncommitted ones and its writes of the last second to the reading, and decides about
-launches after each commit. Several pilots can still pass the reserve in the same second; that needs a reservation in the store.
+launches after each commit. Several pilots [reserve their space](several-pilots-overshoot-quota.md).
 
 **Tests.** `tests/cluster/test_store_quota.py`, in which the case without an archive is an expected failure.

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import math
 import os
-from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -15,7 +14,6 @@ from nodelease.pilot.service import PilotService
 from nodelease.pilot.store_usage import READING_LAG_S, StoreUsage
 from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import RefusedError, UnavailableError
-from nodelease.protocol.quota import MAX_STORE_USAGE_FRACTION
 from tests.pilot.calls import submit_tasks
 from tests.pilot.harness import Harness, create_task
 
@@ -88,26 +86,6 @@ def test_submissions_count_before_a_reading_shows_them(has_archive, expected_cou
             spec = create_task(1, worker_request=os.urandom(55_000))
             submit_tasks(queue, spec, key=str(index), store_usage_fraction=0.1, **conditions)
     assert queue.counts["queued"] == expected_count
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no pilot knows the others' latest writes")
-def test_simultaneous_submissions_of_several_pilots_leave_room_for_other_users():
-    """Each takes 21% of the quota, and all pilots have the same reading."""
-    usage_fraction = 0.1
-    for _ in range(3):
-        queue, usage = TaskQueue(), StoreUsage(2**18, has_archive=True)
-        usage.read_fraction = 0.1
-        with contextlib.suppress(RefusedError):
-            submit_tasks(
-                queue,
-                create_task(1, worker_request=os.urandom(55_000)),
-                store_usage_fraction=usage.read_fraction,
-                store_quota_bytes=usage.quota_bytes,
-                user_pilot_count=3,
-                predict_store_usage=partial(usage.predict_fraction, now_s=0),
-            )
-        usage_fraction += queue.blocks.resident_byte_count / usage.quota_bytes
-    assert usage_fraction <= MAX_STORE_USAGE_FRACTION
 
 
 def test_flood_of_results_stops_the_launches_before_a_reading_shows_it():

@@ -16,7 +16,7 @@ from aetcd import rpc
 from nodelease.linux import duplicate_descriptor, open_pidfd
 from nodelease.protocol.identifiers import split_address
 from nodelease.store import peer_sockets
-from tests.store.harness import StoreCluster, wait_until
+from tests.store.harness import WAIT_TIMEOUT_S, StoreCluster, wait_until
 
 PARTITION_S = 15.5  # TCP's next retransmission would then be 10 s away.
 PAUSE_S, COMMIT_TIMEOUT_S = 3.0, 5.0
@@ -50,6 +50,22 @@ async def run_partitions(store):
         await client.call("kv", "DeleteRange", rpc.DeleteRangeRequest(key=b"key"), COMMIT_TIMEOUT_S)
 
 
+async def run_mtu_black_hole(store):
+    """The leader's heartbeats arrive, but no large entry does."""
+    leader = await store.wait_for_members()
+    ports = ", ".join(str(split_address(member.peer_address)[1]) for member in store.config.store)
+    condition = f"ct mark and {get_mark(leader)} != 0 ct original proto-dst {{ {ports} }}"
+    run_nft(f"add rule inet test input meta l4proto tcp {condition} meta length > 1500 drop")
+    follower_names = [name for name in store.names if name != leader]
+    async with store.create_client(leader) as client, store.create_client(*follower_names) as follower_client:
+        # A follower's large proposal would block its responses to heartbeats too.
+        request = rpc.PutRequest(key=b"key", value=bytes(3000))
+        proposal = asyncio.create_task(client.call("kv", "Put", request, None))
+        await store.wait_for_members(*follower_names)
+        proposal.cancel()
+        await follower_client.call("kv", "Put", request, WAIT_TIMEOUT_S)
+
+
 def list_backoff_limits(pid, peer_address):
     """Return whether each socket of process `pid` on `peer_address` has a limit of TCP's backoff."""
     limits, pidfd = [], open_pidfd(pid)
@@ -76,11 +92,20 @@ async def test_backoff_is_limited_on_the_listener_and_the_streams_of_each_member
 
 
 @pytest.mark.release
-@pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("nft"), reason="needs root and nft")
 def test_second_partition_soon_after_the_first_leaves_a_quorum(tmp_path):
+    run_in_namespace(run_partitions, tmp_path)
+
+
+def test_leader_that_commits_nothing_is_replaced(tmp_path):
+    run_in_namespace(run_mtu_black_hole, tmp_path)
+
+
+def run_in_namespace(function, tmp_path):
+    if os.geteuid() != 0 or not shutil.which("nft"):
+        pytest.skip("needs root and nft")
     if subprocess.run(["unshare", "--net", "nft", "list", "ruleset"], capture_output=True).returncode:
         pytest.skip("needs nftables in a network namespace")
-    command = ["unshare", "--net", sys.executable, "-m", "tests.store.test_partitions", tmp_path]
+    command = ["unshare", "--net", sys.executable, "-m", __name__, tmp_path, function.__name__]
     subprocess.run(command, check=True, cwd=Path(__file__).parents[2])
 
 
@@ -92,6 +117,6 @@ if __name__ == "__main__":
     cluster = PartitionedStore(Path(sys.argv[1]))
     try:
         cluster.start_members(*cluster.names, is_new_cluster=True)
-        asyncio.run(run_partitions(cluster))
+        asyncio.run(globals()[sys.argv[2]](cluster))
     finally:
         cluster.close()

@@ -22,6 +22,7 @@ from nodelease.pilot.log.storage import SiteStorage, retry_call
 from nodelease.pilot.publisher import Publisher
 from nodelease.pilot.queue.records import Record
 from nodelease.pilot.queue.task_queue import TaskQueue
+from nodelease.pilot.space_reservations import SpaceReservations
 from nodelease.pilot.store_usage import StoreUsage
 from nodelease.pilot.waiters import Waiters
 from nodelease.protocol.allocation import (
@@ -60,8 +61,9 @@ _logger = logging.getLogger(__name__)
 
 class PilotService(PilotDriver):
     _leader: LeaderLink  # Set by `run`.
-    publisher: Publisher  # Set before the dispatcher, as is the next.
+    publisher: Publisher  # Set before the dispatcher, as are the next two.
     audit: QueueAudit
+    reservations: SpaceReservations
 
     def __init__(
         self, config: SiteConfig, identity: Identity, name: str, incarnation: int, store_client: StoreClient
@@ -296,6 +298,10 @@ class PilotService(PilotDriver):
         publisher = Publisher(log, storage, queue, allocation.queue_id, process, self._get_node_health)
         self.publisher = publisher
         await publisher.recover()
+        self.reservations = SpaceReservations(
+            self._store_client, storage, queue, allocation.queue_id, self.store_usage, self._start_task
+        )
+        await self.reservations.delete_former_reservations()
         self._start_task(self._monitor_store_usage(log))
         self._start_task(self._close_audit_entries(queue))
         self._start_task(publisher.run_publications(self.wait_for_commit))

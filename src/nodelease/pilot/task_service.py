@@ -317,4 +317,5 @@ class TaskService:
             usage.quota_bytes,
             pilot_count,
             lambda byte_count: usage.predict_fraction(byte_count, read_clock_s()),
+            reserve_space=lambda byte_count: self._service.reservations.reserve_space(byte_count),
         )

@@ -7,6 +7,9 @@ MAX_STORE_USAGE_FRACTION = 0.6
 # Between it and the limit above, the space is reserved for those whose open work is at most this share.
 MAX_LARGE_SHARE_USAGE_FRACTION = 0.5
 MAX_SMALL_SHARE = 0.01
+MAX_UNRESERVED_SHARE = (
+    0.001  # Of a pilot's writes that no reading shows yet. It reserves further submissions.
+)
 MAX_LAUNCH_USAGE_FRACTION = 0.9  # Above it no task starts, because each one adds its result to the store.
 # A pilot with a large share of stored results starts no task above the first minus that share, or above the
 # second if that is higher. So its uncounted results block no submission, and others' queues do not stop it.

@@ -46,6 +46,7 @@ from nodelease.store.versions import (
     record_data_version,
 )
 from nodelease.store.wal import DiskState, read_disk_state
+from nodelease.store.watchdog import start_watchdog
 
 POLL_INTERVAL_S = 0.2
 # A loading etcd answers no state query for seconds. So before a start without a quorum, the other members
@@ -73,6 +74,9 @@ def run_member(config: SiteConfig, name: str, data_directory: Path, *, is_new_cl
         if command:
             if len(config.store) > 1:
                 start_backoff_limiter(split_address(member.peer_address)[1])
+                start_watchdog(
+                    member, find_credentials(config, name), config.timeouts.store_election_timeout_s
+                )
             os.set_inheritable(lock_descriptor, True)
             os.execve(command[0], command, create_etcd_environment())
 

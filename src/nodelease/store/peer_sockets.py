@@ -9,10 +9,10 @@ import errno
 import os
 import select
 import socket
-import subprocess
 import sys
 
 from nodelease.linux import duplicate_descriptor, open_pidfd
+from nodelease.store.sidecars import start_sidecar
 
 TCP_RTO_MAX_MS = 44  # From Linux 6.15 on.
 MAX_RETRANSMISSION_INTERVAL_MS = 1000
@@ -23,9 +23,7 @@ ACCEPT_PERIOD_S = 1.0  # In which etcd accepts the connections that were queued 
 
 
 def start_backoff_limiter(peer_port: int) -> None:
-    """Call it just before this process becomes etcd, which would not reap a child."""
-    command = [sys.executable, "-P", "-m", __name__, str(os.getpid()), str(peer_port)]
-    subprocess.run(["/bin/sh", "-c", '"$@" &', "sh", *command], stdout=subprocess.DEVNULL, check=True)
+    start_sidecar(__name__, peer_port)
 
 
 def _limit_backoff(peer_socket: socket.socket) -> None:

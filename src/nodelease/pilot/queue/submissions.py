@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Sequence
+from contextlib import AbstractAsyncContextManager, nullcontext
 from itertools import accumulate, groupby
 from typing import NamedTuple
 
@@ -44,6 +45,8 @@ class Conditions(NamedTuple):
     # Returns the fraction once this many further bytes are written. Default: `store_usage_fraction`.
     predict_store_usage: Callable[[int], float] | None = None
     record_acceptance: Callable[[StoredReceipt], None] | None = None  # Called as new tasks are appended.
+    # Encloses the append of this many bytes, and yields the fraction that other pilots are about to write.
+    reserve_space: Callable[[int], AbstractAsyncContextManager[float]] = lambda _: nullcontext(0.0)
 
 
 async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditions: Conditions) -> Receipt:
@@ -59,16 +62,18 @@ async def submit_tasks(queue: TaskQueue, validated: ValidatedSubmission, conditi
     elif (stored := await find_receipt(queue, validated.key)) is None:
         _check_limits(queue, validated, conditions)
         plan = await plan_submission(queue, validated)
-        if (stored := await find_receipt(queue, validated.key)) is None:  # A retry may have overtaken it.
-            record = plan.create_record()
-            _check_share(queue, record, conditions)
-            queue.append_submission(record)
-            if record.blocks and conditions.record_acceptance is not None:
-                conditions.record_acceptance(record.receipt)
-            stored, is_duplicate = record.receipt, not record.blocks
-            known_task_count = 0 if is_duplicate else validated.task_count - plan.new_task_count
-            if len(record.blocks) > 1:
-                await queue.finish_jobs()
+        record = plan.create_record()
+        async with conditions.reserve_space(record.count_bytes()) as reserved_fraction:
+            if (stored := await find_receipt(queue, validated.key)) is None:  # A retry may have overtaken it.
+                record = plan.create_record()
+                _check_share(queue, record, conditions, reserved_fraction)
+                queue.append_submission(record)
+                if record.blocks and conditions.record_acceptance is not None:
+                    conditions.record_acceptance(record.receipt)
+                stored, is_duplicate = record.receipt, not record.blocks
+                known_task_count = 0 if is_duplicate else validated.task_count - plan.new_task_count
+        if not is_duplicate and len(record.blocks) > 1:
+            await queue.finish_jobs()
     if stored.digest not in (validated.digest, validated.legacy_digest):
         raise ConflictError("$key was already submitted with other content", key=validated.key)
     receipt = await expand_receipt(queue, stored, is_duplicate=is_duplicate)
@@ -217,14 +222,16 @@ def _check_limits(queue: TaskQueue, validated: ValidatedSubmission, conditions: 
     require_small_share(conditions.store_usage_fraction, share, "the pilot's unfinished and recent tasks")
 
 
-def _check_share(queue: TaskQueue, record: Accepted, conditions: Conditions) -> None:
+def _check_share(
+    queue: TaskQueue, record: Accepted, conditions: Conditions, reserved_fraction: float
+) -> None:
     """`record` counts too. Otherwise each new pilot could add one submission of any size."""
     if new_byte_count := record.count_bytes():
         share = (queue.blocks.resident_byte_count + new_byte_count) / conditions.store_quota_bytes
         usage_fraction, byte_count = conditions.store_usage_fraction, queue.count_uncommitted_bytes()
         if conditions.predict_store_usage is not None:
             usage_fraction = conditions.predict_store_usage(byte_count + new_byte_count)
-        require_pilot_share(usage_fraction, share, conditions.user_pilot_count)
+        require_pilot_share(usage_fraction + reserved_fraction, share, conditions.user_pilot_count)
 
 
 async def _list_candidates(queue: TaskQueue, index: KeyIndex, key: str) -> list[int]:

@@ -28,6 +28,7 @@ from nodelease.scheduler.owners.pilot_deletion import (
 from nodelease.scheduler.owners.runs import get_output_path
 from nodelease.scheduler.service.leader import Leader
 from nodelease.store.client import StoreClient
+from nodelease.store.reservations import get_reservation_prefix
 
 RETRY_INTERVAL_S = 1.0
 MOUNT_RETRY_INTERVAL_S = 5.0
@@ -58,6 +59,7 @@ async def delete_pilot_data(leader: Leader, client: StoreClient, config: SiteCon
             await leader.wait_for_commit()  # The decision is durable before any data is gone.
             try:
                 await client.delete_prefix(f"queues/{pilot.record.queue_id}/")
+                await client.delete_prefix(get_reservation_prefix(pilot.record.queue_id))
             except UnavailableError as error:
                 _logger.warning("cannot delete the queue of %s yet: %s", pilot.owner, error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
