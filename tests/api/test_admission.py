@@ -4,12 +4,16 @@ import json
 import time
 from unittest.mock import AsyncMock, MagicMock, Mock
 
+import msgspec
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
-from nodelease.protocol.errors import UnavailableError
-from nodelease.protocol.resources import Principal
-from nodelease.scheduler.api import admission, frontend
+from nodelease.api.endpoints import Endpoint
+from nodelease.protocol.errors import UnauthenticatedError, UnavailableError
+from nodelease.protocol.inheritance import Inheritance, pack_variables
+from nodelease.protocol.message import Command
+from nodelease.protocol.resources import Principal, UrgentSpec
+from nodelease.scheduler.api import admission, frontend, open_calls, routes
 from nodelease.scheduler.api.admission import AdmissionQueue
 from nodelease.scheduler.api.backend import Answer, ApiCall, Target
 from nodelease.scheduler.api.dispatcher import Dispatcher
@@ -69,9 +73,11 @@ def test_front_end_skips_a_call_whose_client_disconnected_while_it_waited(is_con
     monkeypatch.setattr(frontend, "get_principal", lambda _: Mock(user="alice"))
     monkeypatch.setattr(frontend, "get_body_bytes", lambda *_: 0)
     monkeypatch.setattr(frontend.Frontend, "_parse_call", AsyncMock())
+    monkeypatch.setattr(frontend, "confirm_token", AsyncMock())
+    monkeypatch.setattr(frontend, "receive_body", receive_body := AsyncMock())
     request, backend = AsyncMock(), Mock(serve_call=AsyncMock(return_value=Answer(b"0")))
     if not is_connected:
-        request.read.side_effect = lambda: setattr(request, "transport", None)
+        receive_body.side_effect = lambda _: setattr(request, "transport", None)
     with contextlib.nullcontext() if is_connected else pytest.raises(UnavailableError, match="disconnected"):
         asyncio.run(frontend.Frontend(backend, Mock())._serve_operation(Mock(), request))
     assert backend.serve_call.called == is_connected
@@ -121,6 +127,91 @@ def test_long_lists_of_one_user_run_one_at_a_time_and_let_other_users_in(monkeyp
     assert "disconnected" in str(abandoned)
     assert served_rows.index("loans") < len(nodes) / 2
     assert [row for row in served_rows if row != "loans"] == 2 * nodes
+
+
+def create_urgent_dispatcher(operation, monkeypatch):
+    """`operation` replaces that of `POST /v1/urgent`."""
+    monkeypatch.setattr(routes, "_request_urgent", operation)
+    monkeypatch.setattr(routes, "URGENT_COMMANDS", (operation,))
+    monkeypatch.setattr(
+        routes, "list_endpoints", lambda: [Endpoint("POST", "/v1/urgent", "urgent", operation)]
+    )
+    replica = MagicMock()
+    replica.leader.wait_for_commit = AsyncMock()
+    replica.leader.wait_until = lambda *_: asyncio.Event().wait()
+    return Dispatcher(replica, Mock(), Mock(), Mock())
+
+
+def create_urgent_call(key, user, variables=b""):
+    command = Command(("true",), inheritance=Inheritance(variables=variables))
+    body = msgspec.json.encode(UrgentSpec(id="scan", nodes=1, command=command, deadline_s=60, walltime_s=60))
+    return ApiCall(key, "POST /v1/urgent", Principal(user, "urgent"), Target("/v1/urgent", {}), body)
+
+
+def test_requests_with_many_variables_are_paced_and_those_of_other_users_are_not(monkeypatch):
+    async def record_user(call, body: UrgentSpec) -> None:
+        users.append(call.principal.user)
+
+    async def run_all():
+        variables = pack_variables({b"%d" % index: b"" for index in range(70_000)})
+        calls = [create_urgent_call(key, "alice", variables) for key in range(8)]
+        calls += [create_urgent_call(key, "bob") for key in range(8, 58)]
+        tasks = [asyncio.create_task(dispatcher.serve_call(call)) for call in calls]
+        await asyncio.sleep(0)
+        assert (users.count("alice"), users.count("bob")) == (3, 50)
+        await asyncio.gather(*tasks)
+
+    monkeypatch.setattr(admission, "time", Mock(monotonic=lambda: 1000.0, thread_time=lambda: 0.0))
+    monkeypatch.setattr(admission, "asyncio", Mock(wraps=asyncio, sleep=lambda _: asyncio.sleep(0)))
+    users, dispatcher = [], create_urgent_dispatcher(record_user, monkeypatch)
+    asyncio.run(run_all())
+    assert users.count("alice") == 8
+
+
+def test_open_calls_are_bounded_and_a_disconnection_ends_a_long_poll(monkeypatch):
+    async def wait_for_ever(call, body: UrgentSpec) -> None:
+        await call.wait_until("topic", lambda: False, 3600)
+
+    async def run_all():
+        calls = map(create_urgent_call, range(4), ["alice"] * 3 + ["bob"])
+        tasks = [asyncio.create_task(dispatcher.serve_call(call)) for call in calls]
+        with pytest.raises(UnavailableError, match="MAX_OPEN_CALL_COUNT"):
+            await tasks[2]
+        await dispatcher.report_status([0], is_short_of_cpu=False)
+        with pytest.raises(UnavailableError, match="disconnected"):
+            await asyncio.wait_for(tasks[0], 60)
+        tasks.append(asyncio.create_task(dispatcher.serve_call(create_urgent_call(4, "alice"))))
+        await asyncio.sleep(0)
+        assert [task.done() for task in tasks] == [True, False, True, False, False]
+
+    monkeypatch.setattr(open_calls, "MAX_OPEN_CALL_COUNT", 2)
+    dispatcher = create_urgent_dispatcher(wait_for_ever, monkeypatch)
+    asyncio.run(run_all())
+
+
+def test_call_has_no_effect_if_its_token_is_revoked_while_it_waits_in_the_replica(monkeypatch):
+    async def run_all():
+        dispatcher, served_rows = create_dispatcher([])
+        dispatcher.report_invalid_tokens = report = AsyncMock(wraps=dispatcher.report_invalid_tokens)
+        front_end, request = (
+            frontend.Frontend(dispatcher, Mock()),
+            Mock(headers={"Authorization": "Bearer a"}),
+        )
+        checks = asyncio.create_task(front_end._check_tokens_periodically())
+        async with dispatcher._admission.hold_turn("alice", 0):
+            task = asyncio.create_task(front_end._serve_call(create_call(1, "alice", "/v1/loans"), request))
+            await asyncio.sleep(0)
+            confirm_token.side_effect = UnauthenticatedError("revoked")
+            while not report.called:
+                await asyncio.sleep(0)
+        with pytest.raises(UnauthenticatedError, match="while its call waited"):
+            await task
+        checks.cancel()
+        assert not served_rows
+
+    monkeypatch.setattr(frontend, "confirm_token", confirm_token := AsyncMock())
+    monkeypatch.setattr(frontend, "TOKEN_CHECK_INTERVAL_S", 0.0)
+    asyncio.run(run_all())
 
 
 @pytest.mark.parametrize("path", ["/v1/clock", "/metrics"])

@@ -61,14 +61,14 @@ def test_body_with_a_repeated_key_is_rejected(mock_api, send_request):
 
 @pytest.mark.parametrize(("token", "expected_status"), [(ADMIN_TOKEN, 400), ("unknown", 401)])
 def test_compressed_body_is_never_decompressed(mock_api, send_request, monkeypatch, token, expected_status):
-    async def find_principal(request):
+    def get_secret(request):
         requests.append(request)
-        return await original_function(request)
+        return original_function(request)
 
-    requests, original_function = [], server._find_principal
+    requests, original_function = [], server.get_secret
     endpoint = mock_api.start_server(Endpoint("POST", "/", "user", get_node_count))
     body, headers = gzip.compress(b'{"name": "a", "nodes": 1}' + b" " * 50_000), {"Content-Encoding": "gzip"}
-    monkeypatch.setattr(server, "_find_principal", find_principal)
+    monkeypatch.setattr(server, "get_secret", get_secret)
     response = send_request(endpoint, "POST", "/", body, token=token, headers=headers).getresponse()
     assert response.status == expected_status
     wait_until(requests[0].content.is_eof, TIMEOUT_S, "the end of the body")

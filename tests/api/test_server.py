@@ -1,10 +1,13 @@
 import asyncio
+import contextlib
+import http.client
 import json
+import queue
 import ssl
 import time
 import urllib.error
 import urllib.request
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from aiohttp import web
@@ -88,9 +91,45 @@ def test_invalid_request_gets_json_error(post, target, body, expected_status, ex
 
 
 def test_disconnection_within_the_body_is_no_server_error():
-    request = AsyncMock(read=AsyncMock(side_effect=ConnectionResetError("Connection lost")))
+    request = Mock(content_length=9, read=AsyncMock(side_effect=ConnectionResetError("Connection lost")))
     with pytest.raises(InvalidInputError, match="Connection lost"):
         asyncio.run(endpoints.read_body(request, PilotSpec))
+
+
+def send_headers(endpoint, tmp_path, secret, body_bytes):
+    """Return a connection on which the server has authenticated `POST /record`, and waits for its body."""
+    context = ssl.create_default_context(cafile=tmp_path / "tls/ca.pem")
+    connection = http.client.HTTPSConnection(endpoint.removeprefix("https://"), context=context, timeout=60)
+    connection.putrequest("POST", "/record")
+    connection.putheader("Authorization", f"Bearer {secret}")
+    connection.putheader("Content-Length", body_bytes)
+    connection.endheaders()
+    return contextlib.closing(connection)
+
+
+def test_token_that_is_revoked_before_the_body_arrives_changes_nothing(mock_api, tmp_path):
+    async def record_name(request, body: PilotSpec) -> None:
+        names.append(body.name)
+
+    async def serve(endpoint, request):
+        authenticated_paths.put(request.path)
+        return await endpoint.call_function(request)
+
+    names, authenticated_paths, body = [], queue.Queue(), b'{"name": "a", "nodes": 1}'
+    endpoint = mock_api.start_server(Endpoint("POST", "/record", "user", record_name, serve))
+    secret, token = (admin := mock_api.create_client(endpoint)).create_token("alice", "admin")
+    with send_headers(endpoint, tmp_path, secret, len(body)) as connection:
+        authenticated_paths.get(timeout=60)
+        admin.revoke_token(token.id)
+        connection.send(body)
+        assert (connection.getresponse().status, names) == (401, [])
+
+
+def test_withheld_body_times_out(mock_api, tmp_path, monkeypatch):
+    monkeypatch.setattr(endpoints, "BODY_TIMEOUT_S", 0.0)
+    endpoint = mock_api.start_server(Endpoint("POST", "/record", "user", echo_request))
+    with send_headers(endpoint, tmp_path, ADMIN_TOKEN, 10) as connection:
+        assert "has not arrived within" in json.load(connection.getresponse())["message"]
 
 
 def test_body_with_too_many_values_is_refused_before_it_is_decoded(post, monkeypatch):

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import signal
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import pytest
 
@@ -54,15 +54,22 @@ def test_refusal_is_final_across_a_restart_of_the_leader(start_cluster, patch_da
     assert not output_path.exists()
 
 
+def load_refusals(stored_values):
+    async def get_prefix(prefix):
+        return {key: value for key, value in sorted(stored_values.items()) if key.startswith(prefix)}
+
+    asyncio.run((refusals := OverloadRefusals()).load_refusals(Mock(get_prefix=get_prefix)))
+    return refusals
+
+
 @pytest.mark.parametrize(("now_s", "expected_ids"), [(0.0, ["4", "5", "6"]), (RETENTION_S + 5.5, ["6"])])
 def test_stored_refusals_are_bounded_and_expire(monkeypatch, now_s, expected_ids):
     def start_term():
-        store_client = Mock(get_prefix=AsyncMock(return_value=dict(sorted(stored_values.items()))))
-        asyncio.run((refusals := OverloadRefusals()).load_refusals(store_client))
-        return refusals
+        return load_refusals(stored_values)
 
     monkeypatch.setattr(overload_refusals, "REFUSALS_PER_KEY", 2)
     monkeypatch.setattr(overload_refusals, "MAX_KEY_COUNT", 2)
+    monkeypatch.setattr(overload_refusals, "DELETED_KEY_COUNT", 0)
     stored_values = {}
     for index in range(7):
         (refusals := start_term()).add_refusal(Refusal(Arrival("alice", str(index), 1, 0, index), 0.0))
@@ -70,3 +77,19 @@ def test_stored_refusals_are_bounded_and_expire(monkeypatch, now_s, expected_ids
         stored_values = {key: value for key, value in stored_values.items() if key not in deleted_keys} | puts
     for term in (refusals, start_term()):
         assert [id for id in "0123456" if term.find_refusal("alice", id)] == expected_ids
+        assert [id for id in "01234567" if term.has_digest("alice", id)] + expected_ids == list("0123456")
+        assert not term.has_digest("bob", "0")
+
+
+def test_digests_beyond_the_limit_of_a_user_are_deleted_only_after_their_retention(monkeypatch):
+    for name in ("REFUSALS_PER_KEY", "MAX_KEY_COUNT", "DIGESTS_PER_KEY", "MAX_USER_DIGEST_KEY_COUNT"):
+        monkeypatch.setattr(overload_refusals, name, 1)
+    monkeypatch.setattr(overload_refusals, "DELETED_KEY_COUNT", 0)
+    refusals = load_refusals({})
+    for index in range(3):
+        refusals.add_refusal(Refusal(Arrival("alice", str(index), 1, 0, 10.0 * index), 0.0))
+        refusals.take_changes(0.0)
+    assert (refusals.has_space("alice"), refusals.has_space("bob")) == (False, True)
+    assert refusals.has_digest("alice", "0")
+    assert refusals.take_changes(RETENTION_S + 5)[1] == ["refused-ids/alice/000000000000"]
+    assert refusals.has_space("alice") and refusals.has_digest("alice", "1")

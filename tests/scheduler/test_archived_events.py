@@ -36,7 +36,7 @@ def test_queries_for_a_node_have_its_archived_events(monkeypatch, tmp_path):
         view=cluster.view,
         principal=Principal("user", "viewer"),
         replica=SimpleNamespace(event_log=cluster.log),
-        leader=SimpleNamespace(wait_until=return_at_once),
+        wait_until=return_at_once,
     )
     assert asyncio.run(HistoryRoutes().list_events(call, node="n00")) == expected_events
     history = asyncio.run(HistoryRoutes().get_node_history(call, "n00"))

@@ -3,6 +3,7 @@ from types import SimpleNamespace
 import pytest
 
 from nodelease.protocol.errors import RefusedError
+from nodelease.protocol.inheritance import Inheritance, pack_variables
 from nodelease.protocol.message import Command
 from nodelease.scheduler.service.command_quota import CommandQuota, require_launch_size
 
@@ -35,6 +36,16 @@ def test_quota_admits_a_thousand_jobs_of_each_of_two_users_and_every_urgent_requ
     CommandQuota("urgent", open_runs).charge_command("urgent:scan", "alice", COMMAND)
     del open_runs["job:alice0"], open_runs["job:alice1"]
     assert submit_until_refused(quota, open_runs, "dave")[0] == 2
+
+
+def test_urgent_requests_are_charged_for_their_decompressed_variables():
+    variables = pack_variables({b"V%d" % index: b"1" * 100_000 for index in range(10)})
+    command, open_runs = Command(("true",), inheritance=Inheritance(variables=variables)), {}
+    quota = CommandQuota("urgent", open_runs)
+    with pytest.raises(RefusedError, match="MAX_USER_COMMAND_BYTES"):
+        for index in range(100):
+            quota.charge_command(f"urgent:{index}", "alice", command)
+            open_runs[f"urgent:{index}"] = None
 
 
 def test_launch_is_limited_by_the_bytes_that_the_leader_sends():

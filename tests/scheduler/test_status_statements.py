@@ -2,6 +2,7 @@
 
 import asyncio
 import types
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -18,6 +19,7 @@ def create_call(cluster, principal, **fields):
     replica = types.SimpleNamespace(name="scheduler1", config=cluster.config, event_log=None)
     fields |= {"sees_all_users": principal.role in ("viewer", "admin"), "is_visible": lambda _: True}
     fields |= {"leader": types.SimpleNamespace(overload_refusals=OverloadRefusals()), "now_s": cluster.now_s}
+    fields["wait_until"] = AsyncMock()
     fields["health"] = types.SimpleNamespace(list_warnings=lambda _: [])
     return types.SimpleNamespace(
         principal=principal, view=cluster.view, scheduler=cluster.scheduler, replica=replica, **fields

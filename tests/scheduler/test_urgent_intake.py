@@ -118,16 +118,24 @@ def test_backlog_enters_by_priority_and_deadline_until_the_term_ends():
     assert sum(isinstance(error, UnavailableError) for error in errors) == 25 - len(entries)
 
 
-def test_flood_with_early_deadlines_does_not_block_another_user_of_its_priority():
+def test_flood_with_early_deadlines_and_a_high_priority_does_not_block_other_users():
     async def scenario(leader):
-        leader.send("flood", 300, deadline_s=60)
+        leader.send("flood", 300, priority=1, deadline_s=60)
         leader.send("bob", 3, deadline_s=600)
         leader.send("low", 2, priority=-1, deadline_s=60)
-        leader.send("high", 2, priority=1, deadline_s=600)
         await leader.run_steps(200)
 
     users = [arrival.user for step, arrival in run_scenario(scenario, step_capacity=2).entries if step]
-    assert users == ["high", "bob", "bob", *["flood"] * 200, "low"]
+    assert users == ["bob", "low", "bob", *["flood"] * 200]
+
+
+def test_few_requests_with_costly_commands_enter_in_one_step():
+    async def scenario(leader):
+        for index in range(100):
+            leader.submit(Arrival("alice", str(index), 1, 0, 600.0, command_cost_s=0.1))
+        await leader.run_steps(3)
+
+    assert len(run_scenario(scenario).entries) == 4
 
 
 @pytest.mark.parametrize("step_capacity", [1, 4])

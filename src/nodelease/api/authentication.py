@@ -97,13 +97,14 @@ class Authenticator:
         )
 
     async def authenticate(self, secret: str) -> Principal:
-        principal = await self._verify_token(secret)
+        principal = await self.verify_token(secret)
         if not self._needs_groups:
             return principal
         account = await self._accounts.find_account(principal.user, GROUP_TIMEOUT_S)
         return msgspec.structs.replace(principal, groups=account.groups if account else None)
 
-    async def _verify_token(self, secret: str) -> Principal:
+    async def verify_token(self, secret: str) -> Principal:
+        """The principal has no groups."""
         digest = hash_token(secret)
         if hmac.compare_digest(digest.encode(), self._admin_digest):
             return self._admin

@@ -1,5 +1,6 @@
 """An endpoint of the HTTP API. Its function's signature declares its parameters, body and response."""
 
+import asyncio
 import codecs
 import inspect
 import re
@@ -11,9 +12,9 @@ import msgspec
 from aiohttp import web
 from msgspec import Meta
 
-from nodelease.api.authentication import require_role
+from nodelease.api.authentication import Authenticator, require_role
 from nodelease.api.call_order import CallOrder
-from nodelease.protocol.errors import InvalidInputError, TooLargeError
+from nodelease.protocol.errors import InvalidInputError, TooLargeError, UnauthenticatedError, UnavailableError
 from nodelease.protocol.json_keys import require_unique_fields, require_unique_keys
 from nodelease.protocol.resources import Duration, Principal, Role, Spec
 from nodelease.protocol.validation import create_validation_error
@@ -21,11 +22,14 @@ from nodelease.protocol.validation import create_validation_error
 PUBLIC_ROUTE_PREFIX = "public"  # A route whose name starts with it needs no token.
 MAX_BODY_BYTES = 8 * 2**20
 MAX_BODY_COMMA_COUNT = 20_000_000  # A decoded value takes about 50 bytes, however short its text is.
+BODY_TIMEOUT_S = 60.0  # And the time that a body needs at the next rate.
+MIN_BODY_BYTES_PER_SECOND = 256 * 2**10
 MAX_WAIT_S = 3600.0  # A longer `wait` is shortened to it.
 MAX_QUOTED_BODY_BYTES = 2**20  # A larger body is not decoded again to quote its invalid value.
 PRINCIPAL = web.RequestKey("principal", Principal)
 # Any endpoint accepts them.
 COMMON_QUERY_NAMES = frozenset(("wait", "call_id", "copy", "term", "relay_to", "queue_id"))
+AUTHENTICATOR = web.AppKey("authenticator", Authenticator)
 CALL_ORDER = web.AppKey("call_order", CallOrder)
 MAX_AUDITED_PATH_LENGTH = 200
 
@@ -80,6 +84,7 @@ class Endpoint(web.AbstractRouteDef):
     async def call_function(self, request: web.Request, context: object = None) -> web.Response:
         arguments = await self.parse_arguments(request)
         async with request.app[CALL_ORDER].admit_copy(get_principal(request).user, *parse_copy(request)):
+            await confirm_token(request)
             return create_response(await self.function(request if context is None else context, **arguments))
 
     async def parse_arguments(self, request: web.Request) -> dict[str, Any]:
@@ -141,10 +146,28 @@ def get_principal(request: web.Request) -> Principal:
     return request[PRINCIPAL]
 
 
+def get_secret(request: web.Request) -> str:
+    scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer" or not secret.strip():
+        raise UnauthenticatedError("the request has no header 'Authorization: Bearer TOKEN'")
+    return secret.strip()
+
+
+async def confirm_token(request: web.Request) -> None:
+    """Call it between the last wait that a client can prolong and the effect of its call."""
+    if not (request.match_info.route.name or "").startswith(PUBLIC_ROUTE_PREFIX):
+        await request.app[AUTHENTICATOR].verify_token(get_secret(request))
+
+
 async def receive_body(request: web.Request) -> bytes:
     """Return the JSON text of the body. An empty body is an empty object."""
+    byte_count = request.content_length or request.client_max_size
+    timeout_s = BODY_TIMEOUT_S + byte_count / MIN_BODY_BYTES_PER_SECOND
     try:
-        return (await request.read()).removeprefix(codecs.BOM_UTF8) or b"{}"
+        async with asyncio.timeout(None if request.content.is_eof() else timeout_s):
+            return (await request.read()).removeprefix(codecs.BOM_UTF8) or b"{}"
+    except TimeoutError:
+        raise UnavailableError(f"the request body has not arrived within {timeout_s=:.0f}") from None
     except OSError as error:  # Routine, because a client abandons a slow server for another.
         raise InvalidInputError(f"the connection ended within the request body: {error}") from None
 

@@ -14,13 +14,16 @@ from nodelease.api.authentication import Authenticator
 from nodelease.api.call_order import CallOrder
 from nodelease.api.call_pacing import CallPacer
 from nodelease.api.endpoints import (
+    AUTHENTICATOR,
     CALL_ORDER,
     MAX_BODY_BYTES,
     PRINCIPAL,
     PUBLIC_ROUTE_PREFIX,
     Endpoint,
+    confirm_token,
     create_response,
     get_principal,
+    get_secret,
 )
 from nodelease.api.idle_connections import IDLE_TIMEOUT_S, IdleConnections
 from nodelease.api.openapi import build_document
@@ -32,14 +35,13 @@ from nodelease.protocol.errors import (
     TooLargeError,
     UnauthenticatedError,
 )
-from nodelease.protocol.resources import ErrorBody, Principal
+from nodelease.protocol.resources import ErrorBody
 from nodelease.protocol.tokens import Token, TokenSpec
 from nodelease.transport.endpoints import reserve_port
 from nodelease.transport.tls import Identity, create_context
 
 URGENT_PATHS = ("/v1/clock", URGENT_PATH, BATCH_PATH)  # Their calls wait behind no other call of their user.
 
-_AUTHENTICATOR = web.AppKey("authenticator", Authenticator)
 _CALL_PACER = web.AppKey("call_pacer", CallPacer)
 _logger = logging.getLogger(__name__)
 
@@ -87,7 +89,7 @@ async def create_runner(
     )
     application.cleanup_ctx.append(idle_connections.run_with_application)
     application[CALL_ORDER] = CallOrder()
-    application[_AUTHENTICATOR] = authenticator
+    application[AUTHENTICATOR] = authenticator
     application[_CALL_PACER] = CallPacer()
     routes = [
         *routes,
@@ -158,17 +160,19 @@ async def _authenticate(request: web.Request, handler: Handler) -> web.StreamRes
         await pacer.wait_for_turn(None)
         return await handler(request)
     try:
-        request[PRINCIPAL] = replace(await _find_principal(request), source_address=request.remote or "")
+        secret = get_secret(request)
+        principal = await request.app[AUTHENTICATOR].authenticate(secret)
     except UnauthenticatedError:
         await pacer.wait_for_turn(None)
         raise
+    request[PRINCIPAL] = replace(principal, source_address=request.remote or "")
     await wait_for_turn(request)
     if (encoding := request.headers.get("Content-Encoding", "")).lower() not in ("", "identity"):
         raise InvalidInputError(f"Content-Encoding={encoding!r} is not supported; send the body uncompressed")
     response = await handler(request)
     # A read can outlast a revocation. A change that has taken effect is never answered with a refusal.
     if request.method == "GET" or request.path.endswith("/tasks/summary"):
-        await _find_principal(request)
+        await confirm_token(request)
     return response
 
 
@@ -177,20 +181,13 @@ async def wait_for_turn(request: web.Request) -> None:
     await request.app[_CALL_PACER].wait_for_turn((request[PRINCIPAL].user, request.path in URGENT_PATHS))
 
 
-async def _find_principal(request: web.Request) -> Principal:
-    scheme, _, secret = request.headers.get("Authorization", "").partition(" ")
-    if scheme.lower() != "bearer" or not secret.strip():
-        raise UnauthenticatedError("the request has no header 'Authorization: Bearer TOKEN'")
-    return await request.app[_AUTHENTICATOR].authenticate(secret.strip())
-
-
 async def _create_token(request: web.Request, body: TokenSpec) -> Token:
-    return await request.app[_AUTHENTICATOR].create_token(body, get_principal(request).actor)
+    return await request.app[AUTHENTICATOR].create_token(body, get_principal(request).actor)
 
 
 async def _list_tokens(request: web.Request) -> list[Token]:
-    return await request.app[_AUTHENTICATOR].list_tokens()
+    return await request.app[AUTHENTICATOR].list_tokens()
 
 
 async def _revoke_token(request: web.Request, id: str) -> Token:
-    return await request.app[_AUTHENTICATOR].revoke_token(id, get_principal(request).actor)
+    return await request.app[AUTHENTICATOR].revoke_token(id, get_principal(request).actor)

@@ -5,7 +5,7 @@ import os
 import re
 import resource
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -28,6 +28,8 @@ _INHERITED_LIMITS = {
 }
 _LIMIT_PATTERN = re.compile(r"([a-z]+):(-1|[0-9]{1,18})(?:,|$)")
 _VARIABLES_PATTERN = re.compile(rb"(?:[^=\0]++=[^\0]*+\0)*+")
+
+_FORMAT_ERROR = "inheritance.variables is not one complete zlib stream of NUL-terminated NAME=VALUE entries"
 
 
 class Inheritance(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -74,9 +76,27 @@ def _rank_limit(value: int) -> int:
 
 
 def unpack_variables(inheritance: Inheritance | None) -> dict[str, str]:
-    entries = os.fsdecode(_decompress_variables(inheritance)).split("\0")[:-1]
+    if not _VARIABLES_PATTERN.fullmatch(data := _decompress_variables(inheritance)):
+        raise InvalidInputError(_FORMAT_ERROR)
+    entries = os.fsdecode(data).split("\0")[:-1]
     (variables := dict(entry.split("=", 1) for entry in entries)).pop(LIMITS_VARIABLE, None)
     return variables
+
+
+def find_variables(inheritance: Inheritance | None, names: Iterable[str]) -> dict[str, str]:
+    """Return those of `names` that `inheritance` has. Unlike `unpack_variables`, it builds no others."""
+    data, variables = b"\0" + _decompress_variables(inheritance), {}
+    for name in names:
+        _, prefix, rest = data.rpartition(b"\0%s=" % name.encode())
+        if prefix:
+            variables[name] = os.fsdecode(rest.partition(b"\0")[0])
+    return variables
+
+
+def measure_variables(inheritance: Inheritance | None) -> tuple[int, int]:
+    """Return the decompressed bytes, and the number of variables."""
+    data = _decompress_variables(inheritance)
+    return len(data), data.count(b"\0")
 
 
 def _decompress_variables(inheritance: Inheritance | None) -> bytes:
@@ -90,8 +110,6 @@ def _decompress_variables(inheritance: Inheritance | None) -> bytes:
         raise InvalidInputError(f"inheritance.variables is not a zlib stream: {error}") from None
     if max(len(data), len(inheritance.variables)) > MAX_INHERITED_BYTES:
         raise InvalidInputError(f"inheritance.variables exceeds {MAX_INHERITED_BYTES=}")
-    if not decompressor.eof or decompressor.unused_data or not _VARIABLES_PATTERN.fullmatch(data):
-        raise InvalidInputError(
-            "inheritance.variables is not one complete zlib stream of NUL-terminated NAME=VALUE entries"
-        )
+    if not decompressor.eof or decompressor.unused_data:
+        raise InvalidInputError(_FORMAT_ERROR)
     return data

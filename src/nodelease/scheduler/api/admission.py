@@ -20,6 +20,7 @@ FIXED_COST_S = 0.0003  # TLS, parsing and the commit, which happen outside the m
 MAX_DELAY_S = 0.25  # After one call, so that a garbage collection inside it does not stall the others.
 MAX_WAITING_CALL_COUNT = 2048  # Of one user, as is the next.
 MAX_WAITING_BODY_BYTES = 64 * 2**20
+USER_BURST_S = 0.4  # Like `BURST_S`, for the calls of one user that bypass the queue.
 LIGHT_PATHS = frozenset(("/v1/clock", "/v1/leader", "/metrics", "/v1/openapi.json"))
 
 ValueT = TypeVar("ValueT")
@@ -39,6 +40,18 @@ class AdmissionQueue:
         self._lock = asyncio.Lock()  # At most one call of each user waits for it.
         self._user_queues: dict[str, _UserQueue] = {}
         self._next_start_s = 0.0
+        self._next_bypass_times_s: dict[str, float] = {}  # By user.
+
+    def can_bypass(self, user: str) -> bool:
+        """Return whether the charges of `user` are within a `CPU_SHARE` of their own."""
+        return self._next_bypass_times_s.get(user, 0.0) <= time.monotonic()
+
+    def charge_user(self, user: str, cost_s: float, *, is_queued: bool = False) -> None:
+        """Charge for work that `run_call` does not measure, because the call suspends or has no turn."""
+        times_s = self._next_bypass_times_s
+        times_s[user] = _add_cost(times_s.get(user, 0.0), cost_s, USER_BURST_S)
+        if is_queued:
+            self._charge_cost(cost_s)
 
     async def wait_for_admission(
         self, user: str, body_bytes: int, receive_body: Callable[[], Awaitable[object]] | None
@@ -61,11 +74,8 @@ class AdmissionQueue:
                     f"the scheduler is overloaded by {user=}, whose waiting calls exceed "
                     f"{MAX_WAITING_CALL_COUNT=} or {MAX_WAITING_BODY_BYTES=}; retry later"
                 )
-            try:
-                if receive_body is not None:
-                    await receive_body()
-            except OSError as error:  # Routine, because a client abandons a slow server for another.
-                raise UnavailableError(f"the connection ended within the request body: {error}") from None
+            if receive_body is not None:
+                await receive_body()
             async with queue.lock:
                 await self._wait_for_share()
                 yield
@@ -106,8 +116,11 @@ class AdmissionQueue:
                 self._charge_cost(time.thread_time() - started_at_s)
 
     def _charge_cost(self, cost_s: float) -> None:
-        start_s = max(self._next_start_s, time.monotonic() - BURST_S)
-        self._next_start_s = start_s + min(cost_s / CPU_SHARE, MAX_DELAY_S)
+        self._next_start_s = _add_cost(self._next_start_s, cost_s, BURST_S)
+
+
+def _add_cost(next_start_s: float, cost_s: float, burst_s: float) -> float:
+    return max(next_start_s, time.monotonic() - burst_s) + min(cost_s / CPU_SHARE, MAX_DELAY_S)
 
 
 class LightCallAdmission:

@@ -73,5 +73,8 @@ class Backend(Protocol):
 
     async def save_revocation(self, digest: str, record: bytes) -> None: ...
 
+    async def report_invalid_tokens(self, keys: list[int]) -> None:
+        """The tokens of the open calls with `keys` have been revoked, or have expired."""
+
     async def report_status(self, abandoned_keys: list[int], is_short_of_cpu: bool) -> LeaderStatus | None:
         """The clients of the calls with `abandoned_keys` have disconnected. A follower returns None."""

@@ -1,6 +1,6 @@
 """The context of the scheduler's endpoints: the leader's state as one caller may reach it."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from nodelease.api.authentication import require_user
@@ -9,6 +9,7 @@ from nodelease.protocol.resources import Principal
 from nodelease.scheduler.api.admission import AdmissionQueue, ValueT
 from nodelease.scheduler.api.backend import Target
 from nodelease.scheduler.api.health import Health
+from nodelease.scheduler.api.open_calls import OpenCall
 from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.entities import Pilot, Run
 from nodelease.scheduler.records import CallRecord
@@ -28,7 +29,9 @@ class Call:
     leader: Leader
     health: Health
     admission: AdmissionQueue
+    open_call: OpenCall
     store_usage_fraction: float = 0.0  # Read only for submissions.
+    command_cost_s: float = 0.0  # The estimated CPU time for validating its command.
 
     @property
     def scheduler(self) -> Scheduler:
@@ -53,6 +56,11 @@ class Call:
     async def collect_paced(self, rows: Iterable[ValueT]) -> list[ValueT]:
         """The ledger may change between two of `rows`."""
         return await self.admission.collect_paced(rows)
+
+    async def wait_until(self, topic: str, predicate: Callable[[], bool], timeout_s: float) -> None:
+        """Like `Leader.wait_until`, but raise once the client has disconnected."""
+        async with self.open_call.end_on_disconnection():
+            await self.leader.wait_until(topic, predicate, timeout_s)
 
     def find_receipt(self) -> CallRecord | None:
         """Return the receipt of an earlier copy of this call."""

@@ -1,7 +1,6 @@
 """The replica's side of the API. Every answer but the clock's waits until the state it shows is durable."""
 
 import contextlib
-from collections.abc import AsyncIterator
 
 import msgspec
 
@@ -17,9 +16,11 @@ from nodelease.scheduler.api.backend import Answer, ApiCall, LeaderStatus, Scree
 from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.api.health import Health
 from nodelease.scheduler.api.metrics import Metrics
+from nodelease.scheduler.api.open_calls import OpenCall, OpenCalls
 from nodelease.scheduler.api.urgent_entry import screen_arrival
 from nodelease.scheduler.audit import attribute_changes
 from nodelease.scheduler.service.audit_import import AuditImporter
+from nodelease.scheduler.service.command_quota import estimate_validation_s
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.replica import Replica
 from nodelease.scheduler.service.revocations import RevocationWriter
@@ -42,13 +43,16 @@ class Dispatcher:
         self._endpoints = {endpoint.name: endpoint for endpoint in routes.list_endpoints()}
         self._admission, self._call_order = AdmissionQueue(), CallOrder()
         self.audit_importer = AuditImporter(replica)
-        self._connected_keys: set[int] = set()  # Of the calls that wait for admission.
+        self._open_calls = OpenCalls()
 
     async def get_settings(self) -> tuple[bytes, str]:
         return msgspec.json.encode(self._replica.config), self._replica.name
 
+    async def report_invalid_tokens(self, keys: list[int]) -> None:
+        self._open_calls.record_invalid_tokens(keys)
+
     async def report_status(self, abandoned_keys: list[int], is_short_of_cpu: bool) -> LeaderStatus | None:
-        self._connected_keys.difference_update(abandoned_keys)
+        self._open_calls.record_disconnections(abandoned_keys)
         if is_short_of_cpu:  # The other replicas' test calls then stall, and a successor's would too.
             self._replica.leadership.decision.record_cpu_shortage(read_clock_s())
         if (leader := self._replica.leader) is None or not leader.has_authority:
@@ -104,13 +108,18 @@ class Dispatcher:
             return leader
         return Answer(msgspec.json.encode(ClockReading(leader.clock.read_time_s(), leader.clock.clock_id)))
 
-    def _create_call(self, call: ApiCall, leader: Leader) -> Call:
-        return Call(call.principal, call.target, self._replica, leader, self._health, self._admission)
+    def _create_call(self, call: ApiCall, leader: Leader, open_call: OpenCall) -> Call:
+        components = (self._replica, leader, self._health, self._admission)
+        return Call(call.principal, call.target, *components, open_call)
 
     async def serve_call(self, call: ApiCall) -> Answer:
-        if isinstance(leader := await self._get_leader(), Answer):
-            return leader
-        context, store_client = self._create_call(call, leader), self._replica.store_client
+        with self._open_calls.register_call(call.key, call.principal.user, len(call.body)) as open_call:
+            if isinstance(leader := await self._get_leader(), Answer):
+                return leader
+            return await self._serve_as_leader(call, self._create_call(call, leader, open_call))
+
+    async def _serve_as_leader(self, call: ApiCall, context: Call) -> Answer:
+        leader, user, store_client = context.leader, call.principal.user, self._replica.store_client
         function = self._endpoints[call.route].function
         if call.target.call_id is not None:
             # `CallOrder` does not know the copies that other leaders answered, so a copy is for one term.
@@ -122,35 +131,30 @@ class Dispatcher:
         if function in routes.SUBMISSIONS:
             context.store_usage_fraction = await store_client.get_usage_fraction(MAX_STORE_USAGE_AGE_S)
         try:
-            if routes.is_unqueued(function, len(call.body)):
-                answer = await self._run_operation(call, context)
+            if routes.is_unqueued(function, len(call.body)) and self._admission.can_bypass(user):
+                answer = await self._run_operation(call, context, is_queued=False)
             else:
                 async with contextlib.AsyncExitStack() as turn:
-                    await turn.enter_async_context(self._hold_turn(call))
+                    await turn.enter_async_context(self._admission.hold_turn(user, len(call.body)))
+                    context.open_call.require_connection()
                     if function not in routes.LONG_LISTS:
                         await turn.aclose()
-                    answer = await self._admission.run_call(self._run_operation(call, context))
+                    operation = self._run_operation(call, context, is_queued=True)
+                    answer = await self._admission.run_call(operation)
         except (InvalidInputError, RefusedError):
             await leader.wait_for_commit()  # A deposed leader would reject the call by a stale state.
             raise
         await leader.wait_for_commit()
         return answer
 
-    @contextlib.asynccontextmanager
-    async def _hold_turn(self, call: ApiCall) -> AsyncIterator[None]:
-        self._connected_keys.add(call.key)
-        try:
-            async with self._admission.hold_turn(call.principal.user, len(call.body)):
-                if call.key not in self._connected_keys:
-                    raise UnavailableError("the client disconnected while its call was waiting")
-                yield
-        finally:
-            self._connected_keys.discard(call.key)
-
-    async def _run_operation(self, call: ApiCall, context: Call) -> Answer:
+    async def _run_operation(self, call: ApiCall, context: Call, *, is_queued: bool) -> Answer:
         endpoint, target = self._endpoints[call.route], call.target
         body = {"body": msgspec.json.decode(call.body, type=endpoint.decoded_body_type)} if call.body else {}
+        if endpoint.function in routes.URGENT_COMMANDS:
+            context.command_cost_s = estimate_validation_s(call.body, getattr(body["body"], "command", None))
+            self._admission.charge_user(call.principal.user, context.command_cost_s, is_queued=is_queued)
         async with self._call_order.admit_copy(call.principal.user, target.call_id, target.copy):
+            context.open_call.require_token()
             if endpoint.method == "GET" or call.route in UNAUDITED_ROUTES:
                 value = await endpoint.function(context, **target.arguments, **body)
             else:
@@ -172,8 +176,9 @@ class Dispatcher:
         await self._admission.wait_for_admission(call.principal.user, 0, None)
         timeout_s = leader.scheduler.ledger.timeouts.pilot_lease_s
         try:
-            lookup = routes.wait_for_endpoint(self._create_call(call, leader), timeout_s)
-            return Answer(origin=(await self._admission.run_call(lookup)).endpoint)
+            with self._open_calls.register_call(call.key, call.principal.user, 0) as open_call:
+                lookup = routes.wait_for_endpoint(self._create_call(call, leader, open_call), timeout_s)
+                return Answer(origin=(await self._admission.run_call(lookup)).endpoint)
         except NotFoundError:
             await leader.wait_for_commit()
             raise

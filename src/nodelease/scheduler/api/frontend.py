@@ -10,6 +10,7 @@ import itertools
 import math
 import os
 import socket
+from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Self, cast
 
@@ -21,9 +22,11 @@ from nodelease.api.authentication import Authenticator, TokenStore
 from nodelease.api.endpoints import (
     Endpoint,
     Wait,
+    confirm_token,
     create_response,
     get_body_bytes,
     get_principal,
+    get_secret,
     parse_copy,
     receive_body,
 )
@@ -31,7 +34,7 @@ from nodelease.api.server import create_api_context, create_runner
 from nodelease.config import SiteConfig
 from nodelease.protocol.batches import BATCH_PATH, URGENT_PATH
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.errors import UnauthenticatedError, UnavailableError
 from nodelease.protocol.resources import ClockReading, LeaderAddress, UrgentSpec
 from nodelease.scheduler.api import routes
 from nodelease.scheduler.api.admission import AdmissionQueue, LightCallAdmission
@@ -52,6 +55,7 @@ from nodelease.transport.tls_layer import HandshakePool
 
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 STATUS_LIFETIME_S = 1.0
+TOKEN_CHECK_INTERVAL_S = 1.0  # Of the calls that the replica has not answered.
 
 _URGENT_ROUTE = f"POST {URGENT_PATH}"
 
@@ -61,7 +65,8 @@ class Frontend:
         self._backend, self._handshakes = backend, handshakes
         self._admission = AdmissionQueue()
         self._keys = itertools.count(os.getpid() << 40)
-        self._open_requests: dict[int, web.Request] = {}  # By key, until their clients disconnect.
+        self._open_requests: dict[int, web.Request] = {}  # By key.
+        self._abandoned_keys: set[int] = set()  # Of those, if the replica knows of the disconnection.
         self._is_accepting = False
         self._screen = OverloadScreen(backend)
         self._status: LeaderStatus | None = None
@@ -132,14 +137,28 @@ class Frontend:
         """Raise a group with `UnavailableError` once the link has closed."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self._signer.load_secret())
+            group.create_task(self._check_tokens_periodically())
             await self._report_periodically()
+
+    async def _check_tokens_periodically(self) -> None:
+        """A call can wait in the replica for longer than a revocation may take."""
+        while True:
+            await asyncio.sleep(TOKEN_CHECK_INTERVAL_S)
+            requests: defaultdict[str, dict[int, web.Request]] = defaultdict(dict)  # By secret and key.
+            for key, request in self._open_requests.items():
+                requests[get_secret(request)][key] = request
+            for token_requests in requests.values():
+                try:
+                    with contextlib.suppress(UnavailableError):  # Then nothing is committed either.
+                        await confirm_token(next(iter(token_requests.values())))
+                except UnauthenticatedError:
+                    await self._backend.report_invalid_tokens(list(token_requests))
 
     async def _report_periodically(self) -> None:
         while True:
             load = await measure_load(self._handshakes)
-            keys = [key for key, request in self._open_requests.items() if request.transport is None]
-            for key in keys:
-                del self._open_requests[key]
+            abandoned_keys = {key for key, each in self._open_requests.items() if each.transport is None}
+            keys, self._abandoned_keys = list(abandoned_keys - self._abandoned_keys), abandoned_keys
             expiry_s = read_clock_s() + STATUS_LIFETIME_S
             self._status = await self._backend.report_status(keys, load.is_short_of_cpu)
             self._status_expiry_s = expiry_s
@@ -159,11 +178,12 @@ class Frontend:
         if routes.is_unqueued(endpoint.function, body_bytes):
             call = await self._parse_call(endpoint, request)
         else:
-            await self._admission.wait_for_admission(get_principal(request).user, body_bytes, request.read)
+            user = get_principal(request).user
+            await self._admission.wait_for_admission(user, body_bytes, lambda: receive_body(request))
             if request.transport is None:
                 raise UnavailableError("the client disconnected while its call was waiting")
             call = await self._admission.run_call(self._parse_call(endpoint, request))
-        return await self._forward_call(self._serve_call, call, request)
+        return _create_http_response(await self._serve_call(call, request), request)
 
     async def _parse_call(self, endpoint: Endpoint, request: web.Request) -> ApiCall:
         arguments = await endpoint.parse_arguments(request)
@@ -176,31 +196,32 @@ class Frontend:
         self, request: web.Request, endpoint: Endpoint, target: Target, body: bytes
     ) -> Answer:
         call = ApiCall(next(self._keys), endpoint.name, get_principal(request), target, body)
-        return await self._serve_call(call)
+        return await self._serve_call(call, request)
 
-    async def _serve_call(self, call: ApiCall) -> Answer:
+    async def _serve_call(self, call: ApiCall, request: web.Request) -> Answer:
+        await confirm_token(request)
         status, user = self._get_status(), call.principal.user
         if status and user in status.queued_users and call.route == _URGENT_ROUTE:
             spec = msgspec.json.decode(call.body, type=UrgentSpec)
             arrival = create_arrival(user, spec, read_clock_s() + status.clock_offset_s)
             if refusal := await self._screen.find_refusal(arrival):
                 return Answer(msgspec.json.encode(refusal))
-        return await self._backend.serve_call(call)
+        return await self._forward_call(self._backend.serve_call, call, request)
 
     async def _forward_call(
         self, method: Callable[[ApiCall], Awaitable[Answer]], call: ApiCall, request: web.Request
-    ) -> web.Response:
+    ) -> Answer:
         self._open_requests[call.key] = request
         try:
-            answer = _require_content(await method(call), request)
+            return await method(call)
         finally:
-            self._open_requests.pop(call.key, None)
-        return create_response(msgspec.Raw(answer.content) if answer.is_json else answer.content)
+            del self._open_requests[call.key]
 
     async def _redirect_to_pilot(self, request: web.Request) -> web.Response:
         target = Target(request.path, dict(request.match_info))
         call = ApiCall(next(self._keys), "", get_principal(request), target)
-        return await self._forward_call(self._backend.locate_pilot, call, request)
+        answer = await self._forward_call(self._backend.locate_pilot, call, request)
+        return _create_http_response(answer, request)
 
     async def _read_clock(self, request: web.Request) -> ClockReading:
         if status := self._get_status():  # A step of the leader then does not delay the reading.
@@ -220,6 +241,11 @@ class Frontend:
     async def _get_metrics(self, _: web.Request) -> web.Response:
         text = await self._backend.render_metrics()
         return web.Response(body=text, headers={"Content-Type": METRICS_CONTENT_TYPE})
+
+
+def _create_http_response(answer: Answer, request: web.Request) -> web.Response:
+    _require_content(answer, request)
+    return create_response(msgspec.Raw(answer.content) if answer.is_json else answer.content)
 
 
 def _require_content(answer: Answer, request: web.Request) -> Answer:

@@ -108,7 +108,7 @@ class HistoryRoutes:
             checked_sequence = max(checked_sequence, _get_newest_sequence(call))
             return False
 
-        await call.leader.wait_until(EVENTS_TOPIC, has_new_event, wait)
+        await call.wait_until(EVENTS_TOPIC, has_new_event, wait)
         return call.view.list_events(newest_sequence, limit, node, actor)
 
     async def get_node_history(

@@ -10,6 +10,7 @@ from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 from yarl import URL
 
+from nodelease.api.endpoints import receive_body
 from nodelease.config import SiteConfig
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.api.backend import Backend
@@ -50,7 +51,7 @@ class LeaderRelay:
         except web.HTTPTemporaryRedirect:
             if address not in self._other_addresses or not await self._backend.start_relay(address):
                 raise
-        body = await request.read()
+        body = await receive_body(request) if request.body_exists else b""
         async with asyncio.TaskGroup() as group:
             exchange = group.create_task(self._forward_request(request, address, body))
             change = group.create_task(self._backend.find_leader(address, RELAY_TIMEOUT_S))

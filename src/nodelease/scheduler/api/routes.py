@@ -136,7 +136,7 @@ def list_endpoints(
 
 
 def is_unqueued(operation: Operation, body_bytes: int) -> bool:
-    """Return whether a call bypasses `AdmissionQueue`. Urgent requests have `UrgentIntake` instead."""
+    """Return whether a call may bypass `AdmissionQueue`. Urgent requests have `UrgentIntake` instead."""
     is_urgent = operation in (
         _request_urgent,
         _request_urgent_script,
@@ -203,7 +203,7 @@ async def _remove_nodes(call: Call, body: NodeSelection) -> list[str]:
 async def _sync_pool(call: Call, body: PoolReport, wait: Wait = 0.0) -> PoolState:
     ledger = call.scheduler.ledger
     call.scheduler.apply_pool_report(body, call.now_s)
-    await call.leader.wait_until(POOL_TOPIC, lambda: ledger.pool_version != body.version, wait)
+    await call.wait_until(POOL_TOPIC, lambda: ledger.pool_version != body.version, wait)
     return build_pool_state(ledger)
 
 
@@ -293,7 +293,7 @@ async def _delete_pilot(call: Call, force: bool = False, wait: Wait = DELETION_W
     call.save_receipt(call.view.build_pilot(pilot), pilot.record.queue_id)
     if seal:
         wait_end_time_s = call.now_s + wait
-        await call.leader.wait_until(pilot.owner, lambda: pilot.seal is not seal, wait)
+        await call.wait_until(pilot.owner, lambda: pilot.seal is not seal, wait)
         if not pilot.record.is_deleted:
             require_finished_tasks(pilot, seal.unfinished_count)
             raise UnavailableError(
@@ -302,7 +302,7 @@ async def _delete_pilot(call: Call, force: bool = False, wait: Wait = DELETION_W
             )
         wait = wait_end_time_s - call.now_s
     # Until its process has exited, a client that knows its endpoint could still read and submit tasks.
-    await call.leader.wait_until(pilot.owner, lambda: not pilot.record.predecessors, wait)
+    await call.wait_until(pilot.owner, lambda: not pilot.record.predecessors, wait)
     if pilot.record.predecessors:
         raise UnavailableError(f"pilot {pilot.name!r} will be deleted, but its process has not exited yet")
     return call.view.build_pilot(pilot)
@@ -311,7 +311,7 @@ async def _delete_pilot(call: Call, force: bool = False, wait: Wait = DELETION_W
 async def wait_for_endpoint(call: Call, timeout_s: float) -> Pilot:
     pilot = call.get_pilot()
     call.scheduler.open_pilot(pilot, call.now_s)
-    await call.leader.wait_until(pilot.owner, lambda: pilot.endpoint is not None, timeout_s)
+    await call.wait_until(pilot.owner, lambda: pilot.endpoint is not None, timeout_s)
     if pilot.endpoint is None:
         cause = call.view.build_pilot(pilot).reason if not list_live_hosts(call.scheduler.ledger) else None
         raise UnavailableError(f"pilot {pilot.name!r} has no process: {cause or 'it is starting'}")
@@ -426,7 +426,7 @@ async def _list_jobs(
 
 async def _wait_for_run_end(call: Call, timeout_s: float) -> Run:
     run, open_runs = call.get_run(is_read=True), call.scheduler.ledger.open_runs
-    await call.leader.wait_until(
+    await call.wait_until(
         run.owner,
         lambda: run.owner not in open_runs and not (run.stopping_ranks or run.syncing_ranks),
         timeout_s,
@@ -454,7 +454,7 @@ async def _release_urgent(call: Call, body: UrgentRelease, wait: Wait = 0.0) -> 
         require_feature(call, "the release of single nodes")
         call.scheduler.release_nodes(run, body.nodes, call.now_s)
         call.save_receipt()
-    await call.leader.wait_until(run.owner, lambda: not (run.stopping_ranks or run.unconfirmed_names), wait)
+    await call.wait_until(run.owner, lambda: not (run.stopping_ranks or run.unconfirmed_names), wait)
     return _build_run(call, run, resources.UrgentRequest)
 
 
@@ -475,10 +475,12 @@ async def _extend_urgent(
         )
         call.save_receipt()
     await call.leader.wait_for_commit()
-    await call.leader.wait_until(run.owner, lambda: not run.unconfirmed_names, wait)
+    await call.wait_until(run.owner, lambda: not run.unconfirmed_names, wait)
     validate_extension(run)
     return _build_run(call, run, resources.UrgentRequest)
 
 
 SUBMISSIONS = (_submit_job, _submit_job_script, _submit_pilot)  # They read `Call.store_usage_fraction`.
+# `run_call` cannot measure the validation of their commands, because they suspend.
+URGENT_COMMANDS = (_request_urgent, _request_urgent_script, _estimate_urgent)
 LONG_LISTS = (_list_nodes, _list_pilots, _list_urgent, _list_jobs)  # They use `Call.collect_paced`.

@@ -20,7 +20,7 @@ async def wait_for_answer(call: Call, run: Run, wait_s: float) -> UrgentRequest:
     """Return `run` once it is refused or has started on all nodes, or after `wait_s` at the latest."""
     end_time_s, answer_time_s = call.now_s + wait_s, run.deadline_time_s - ANSWER_MARGIN_S
     await require_program(call, run.program_check)
-    record, wait_until = run.record, call.leader.wait_until
+    record, wait_until = run.record, call.wait_until
     await wait_until(
         run.owner, lambda: record.state != "starting" or bool(record.nodes), end_time_s - call.now_s
     )
@@ -42,7 +42,7 @@ async def require_program(call: Call, check: ProgramCheck | None) -> None:
     def is_decided() -> bool:
         return check.is_decided or (run is not None and run.record.state != "starting")
 
-    await call.leader.wait_until(check.topic, is_decided, MAX_CHECK_WAIT_S)
+    await call.wait_until(check.topic, is_decided, MAX_CHECK_WAIT_S)
     if check.rejection:
         raise InvalidInputError(check.rejection)
 

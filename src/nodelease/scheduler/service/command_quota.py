@@ -5,8 +5,9 @@ from collections.abc import Mapping
 
 import msgspec
 
-from nodelease.protocol.errors import RefusedError
+from nodelease.protocol.errors import InvalidInputError, RefusedError
 from nodelease.protocol.identifiers import OwnerKind
+from nodelease.protocol.inheritance import MAX_INHERITED_BYTES, measure_variables
 from nodelease.protocol.message import Command
 from nodelease.protocol.quota import require_small_share
 from nodelease.scheduler.entities import Run
@@ -17,10 +18,25 @@ MAX_LAUNCH_BYTES = 2 * 2**30  # The leader sends each node its own copy of a com
 RUN_OVERHEAD_BYTES = 1024
 STRING_OVERHEAD_BYTES = 16  # Decoding many short arguments or variables takes longer than their size implies.
 
+VALIDATION_S_PER_BYTE, VALIDATION_S_PER_VALUE = 8e-9, 1e-6
 
-def measure_command(command: Command) -> int:
-    string_count = len(command.argv) + 2 * len(command.environment)
-    return len(msgspec.msgpack.encode(command)) + STRING_OVERHEAD_BYTES * string_count + RUN_OVERHEAD_BYTES
+
+def estimate_validation_s(body: bytes, command: Command | None) -> float:
+    """Return the CPU time for the JSON `body` of a request with `command`. A script's line is a value."""
+    try:
+        byte_count, value_count = measure_variables(command.inheritance if command else None)
+    except InvalidInputError:  # The validation rejects it after the same work.
+        byte_count, value_count = MAX_INHERITED_BYTES, 0
+    value_count += body.count(b",") + body.count(b"\\n")
+    return VALIDATION_S_PER_BYTE * (byte_count + len(body)) + VALIDATION_S_PER_VALUE * value_count
+
+
+def measure_command(kind: OwnerKind, command: Command) -> int:
+    """A new leader decompresses the variables of each pending urgent request, for its program check."""
+    byte_count = len(msgspec.msgpack.encode(command)) + RUN_OVERHEAD_BYTES
+    if kind == "urgent" and command.inheritance:
+        byte_count += max(0, measure_variables(command.inheritance)[0] - len(command.inheritance.variables))
+    return byte_count + STRING_OVERHEAD_BYTES * (len(command.argv) + 2 * len(command.environment))
 
 
 def require_launch_size(command: Command, node_count: int) -> None:
@@ -41,7 +57,7 @@ class CommandQuota:
     def __init__(self, kind: OwnerKind, open_runs: Mapping[str, Run]) -> None:
         self._kind, self._open_runs = kind, open_runs
         self._charges = {  # (user, bytes) by owner.
-            owner: (run.record.user, measure_command(run.record.spec.command))
+            owner: (run.record.user, measure_command(kind, run.record.spec.command))
             for owner, run in open_runs.items()
             if owner.startswith(f"{kind}:")
         }
@@ -49,7 +65,7 @@ class CommandQuota:
 
     def charge_command(self, owner: str, user: str, command: Command) -> None:
         """Call it just before the run `owner` is submitted."""
-        command_bytes = measure_command(command)
+        command_bytes = measure_command(self._kind, command)
         if self._find_excess(user, command_bytes):
             self._sum_charges()
             if excess := self._find_excess(user, command_bytes):

@@ -2,8 +2,8 @@
 
 The requests in flight, whose nodes are being taken or started, share a window that holds a whole burst. So
 overload leaves the leader's work as it is at the peak. Further requests wait in a queue for each user,
-earliest deadline first. Within one priority the user with the least in flight is next, and a user with
-nothing in flight does not wait at all. journal/bursts-and-overload.md has the measurements.
+by priority and then deadline. The user with the least in flight is next, whatever the priorities, and a user
+with nothing in flight does not wait at all. journal/bursts-and-overload.md has the measurements.
 """
 
 import asyncio
@@ -18,6 +18,7 @@ from nodelease.protocol.message import Part
 
 # A request's weight is its nodes and this many more, which cost the leader as much as the request itself.
 REQUEST_WEIGHT = 10
+WEIGHT_PER_SECOND = 5000  # Of the CPU time for validating a request's command.
 MAX_WEIGHT = 500  # So that a large request leaves most of the window to others.
 WINDOW_WEIGHT = 2000
 MAX_FLIGHT_S = 10.0  # A request that takes longer leaves the window.
@@ -56,6 +57,7 @@ class Arrival(Part, frozen=True):
     deadline_time_s: float
     sent_time_s: float = 0.0
     walltime_s: float = 0.0
+    command_cost_s: float = 0.0
 
     @property
     def key(self) -> tuple[str, str]:
@@ -63,7 +65,9 @@ class Arrival(Part, frozen=True):
 
     @property
     def weight(self) -> int:
-        return min(REQUEST_WEIGHT + self.node_count, MAX_WEIGHT)
+        return min(
+            REQUEST_WEIGHT + self.node_count + int(WEIGHT_PER_SECOND * self.command_cost_s), MAX_WEIGHT
+        )
 
 
 class _Rank(NamedTuple):
@@ -107,12 +111,16 @@ class UrgentIntake:
     def list_queued_users(self) -> list[str]:
         return list(self._queues)
 
+    def can_enter(self, user: str) -> bool:
+        """Return whether a request of `user` would get its turn at once."""
+        self._update_flights()
+        is_quiet = user not in self._weights and user not in self._queues
+        return is_quiet or (not self._queues and self._has_space())
+
     async def wait_for_turn(self, arrival: Arrival) -> bool:
         """Return False for a refusal. Otherwise the caller submits its request before it next suspends."""
-        self._update_flights()
         self._announced_times_s[arrival.user].pop(arrival.id, None)
-        is_quiet = arrival.user not in self._weights and arrival.user not in self._queues
-        if is_quiet or (not self._queues and self._has_space()):
+        if self.can_enter(arrival.user):
             self._start_flight(arrival)
             return True
         rank = _compute_rank(arrival, now_s := self._source.read_time_s())
@@ -135,17 +143,10 @@ class UrgentIntake:
         return can_wait
 
     def _can_wait(self, user: str, rank: _Rank, now_s: float, announced_count: int = 0) -> bool:
-        """Users of one priority alternate. A flight lasts as long as the whole window needs to drain."""
-
-        def find_index(queue: list[_Waiter], negative_priority: int) -> int:
-            return bisect.bisect_left(queue, ((negative_priority,),))
-
-        own_queue, priority = self._queues.get(user, []), rank.negative_priority
-        turn_count = bisect.bisect_left(own_queue, (rank,)) - find_index(own_queue, priority)
-        ahead_count = announced_count + sum(
-            min(find_index(queue, priority) + turn_count, find_index(queue, priority + 1))
-            for queue in self._queues.values()
-        )
+        """Users alternate. A flight lasts as long as the whole window needs to drain."""
+        own_queue = self._queues.get(user, [])
+        turn_count = bisect.bisect_left(own_queue, (rank,))
+        ahead_count = announced_count + sum(min(turn_count, len(queue)) for queue in self._queues.values())
         delay_s = (ahead_count * self._mean_weight + self._weights.total()) / self._weight_rate
         return now_s + delay_s <= rank.due_time_s and len(own_queue) <= MAX_WAITING_COUNT
 
@@ -211,7 +212,7 @@ class UrgentIntake:
     def _admit_waiters(self) -> None:
         while self._queues and self._has_space():
             heads = (queue[0] for queue in self._queues.values())
-            head = min(heads, key=lambda w: (w.rank.negative_priority, self._weights[w.arrival.user], w.rank))
+            head = min(heads, key=lambda w: (self._weights[w.arrival.user], w.sequence))
             self._end_wait(head.arrival.user, 0, is_admitted=True)
 
     async def _give_turns(self) -> None:
