@@ -69,6 +69,13 @@ def test_preemptible_holders_serve_no_reservation_and_no_command_without_a_guara
     assert cluster.get_run(cluster.request_urgent(1)).status == "refused"
 
 
+def test_refusals_name_the_setting_that_excludes_guaranteed_holders(cluster):
+    cluster.sync_pool(guarantee=None, guarantee_defect="PreemptMode=WITHIN")
+    with pytest.raises(RefusedError, match="PreemptMode=WITHIN"):
+        cluster.reserve_nodes(cluster.create_spec(2))
+    assert cluster.get_run(cluster.request_urgent(1)).reason.endswith("; PreemptMode=WITHIN")
+
+
 @pytest.mark.parametrize("has_failover", [False, True])
 def test_request_waits_for_the_nodes_that_it_lacks(cluster, has_failover):
     cluster.add_guaranteed_holders("g1")

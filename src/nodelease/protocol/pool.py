@@ -119,6 +119,7 @@ class PoolReport(Spec, frozen=True, kw_only=True):
     max_lifetime_s: Duration | None = None
     guarantee: GuaranteeTerms | None = None
     maintenances: list[Maintenance] = []
+    guarantee_defect: ShortText | None = None  # Why `guarantee` is None.
     acquisitions: list[AcquisitionReport] = []
 
 

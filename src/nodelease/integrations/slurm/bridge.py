@@ -133,9 +133,12 @@ class Bridge:
             for name, at_s in self._drained_at_s.items()
             if name in names
         )
-        guarantee = None if policy.guarantee_defect else terms
         return replace(
-            report, max_lifetime_s=self._holders.time_limit_s, guarantee=guarantee, maintenances=maintenances
+            report,
+            max_lifetime_s=self._holders.time_limit_s,
+            guarantee=None if policy.guarantee_defect else terms,
+            maintenances=maintenances,
+            guarantee_defect=policy.guarantee_defect and truncate_text(policy.guarantee_defect),
         )
 
     def get_wait_s(self, now_s: float) -> float:

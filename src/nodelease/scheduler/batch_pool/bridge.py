@@ -25,8 +25,9 @@ class Bridge:
     report_time_s: float = -math.inf
     node_groups: list[NodeGroup] = field(default_factory=list)  # Empty while they are unknown.
     warnings: list[str] = field(default_factory=list)
-    has_terms: bool = False  # A report of this term has stated the next three.
+    has_terms: bool = False  # A report of this term has stated the next four.
     guarantee: GuaranteeTerms | None = None
+    guarantee_defect: str | None = None
     max_lifetime_s: float = math.inf  # Of a new ordinary holder, before a maintenance.
     maintenance_times_s: dict[str, float] = field(default_factory=dict)  # By node.
     answers: dict[str, AcquisitionReport] = field(default_factory=dict)  # By the key of an acquisition.
@@ -34,7 +35,7 @@ class Bridge:
     missing_counts: dict[str, int] = field(default_factory=dict)  # By reservation, as in its latest event.
 
     def get_refusal(self, key: str) -> str | None:
-        return self.answers[key].refusal if key in self.answers else None
+        return self.answers[key].refusal if key in self.answers else self.guarantee_defect
 
     def may_acquire_nodes(self, key: str, now_s: float, elected_time_s: float) -> bool:
         """A new leader expects a guaranteed part until the bridge has stated its terms."""

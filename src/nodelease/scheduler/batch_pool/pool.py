@@ -73,6 +73,7 @@ def _apply_terms(ledger: Ledger, report: PoolReport) -> None:
     if report.guarantee is None and (bridge.guarantee is not None or not bridge.has_terms):
         ledger.request_plan(due_scope=Scope.URGENT)
     bridge.guarantee, bridge.has_terms = report.guarantee, True
+    bridge.guarantee_defect = report.guarantee_defect
     apply_maintenances(ledger, report.maintenances)
 
 
