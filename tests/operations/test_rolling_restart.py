@@ -24,7 +24,7 @@ from tests.operations.load import TIMEOUT_S, run_load
 
 __all__ = ["patch_daemons"]
 
-LATEST_RELEASE_COMMIT = "c6ec67e0"  # 0.5.0
+RELEASE_COMMITS = {"0.5.0": "c6ec67e0", "node_sets": "bc6dc483"}  # From which a rolling upgrade works.
 NODE_COUNT = 12
 AGENT_GROUP_SIZE = 4
 MAX_ELECTION_COUNT = 30
@@ -120,12 +120,12 @@ def run_load_of_build(python_path, config_path, evidence_directory):
     assert process.returncode == 0
 
 
-@pytest.fixture
-def old_build(tmp_path):
-    """A virtual environment with the latest release."""
+@pytest.fixture(params=RELEASE_COMMITS)
+def old_build(request, tmp_path):
+    """A virtual environment with an earlier release."""
     directory = tmp_path / "old-build"
     subprocess.run([sys.executable, "-m", "venv", directory], check=True)
-    requirement = f"git+file://{ROOT}@{LATEST_RELEASE_COMMIT}"
+    requirement = f"git+file://{ROOT}@{RELEASE_COMMITS[request.param]}"
     command = [directory / "bin/pip", "install", "-q", "--constraint", ROOT / "constraints.txt", requirement]
     subprocess.run(command, check=True)
     return str(directory)

@@ -11,7 +11,7 @@ from nodelease.protocol.node import NodeDescription
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ownership.node_records import build_record
 from nodelease.scheduler.ownership.states import Drain, Fenced, Loan, Owned, Reclaiming
-from nodelease.scheduler.records import FORMAT_VERSION, NODE_PREFIX, encode_record
+from nodelease.scheduler.records import NODE_PREFIX, NODE_SET_VERSION, encode_record
 from nodelease.scheduler.service import node_set_log
 from nodelease.scheduler.service.ledger_codec import LedgerCodec
 from nodelease.scheduler.service.standby import Standby
@@ -127,16 +127,16 @@ def test_release_0_5_0_reads_every_record_until_sets_are_enabled():
     assert {value[0] for value in store.list_records()} == {1}
     store.codec.node_sets.is_enabled = True
     fence_nodes(store, ["a", "b"], 2)
-    assert {value[0] for value in store.list_records()} == {1, FORMAT_VERSION}
+    assert {value[0] for value in store.list_records()} == {1, NODE_SET_VERSION}
 
 
 @pytest.mark.parametrize(
     ("versions", "is_enabled"),
     [
         ({}, False),
-        ({"b": FORMAT_VERSION}, False),
-        ({"b": FORMAT_VERSION, "c": 1}, False),
-        (dict.fromkeys("bc", FORMAT_VERSION), True),
+        ({"b": NODE_SET_VERSION}, False),
+        ({"b": NODE_SET_VERSION, "c": 1}, False),
+        (dict.fromkeys("bc", NODE_SET_VERSION), True),
     ],
 )
 def test_sets_are_enabled_only_once_every_other_replica_reads_them(versions, is_enabled):

@@ -11,7 +11,13 @@ from nodelease.protocol.errors import RefusedError
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import JobSpec, PilotSpec, UrgentSpec
 from nodelease.scheduler.api.upgrade_checks import NEW_FIELDS, require_spec_features
-from nodelease.scheduler.records import FORMAT_VERSION, CounterRecord, encode_record
+from nodelease.scheduler.records import (
+    FORMAT_VERSION,
+    NODE_SET_VERSION,
+    CounterRecord,
+    ShareRecord,
+    encode_record,
+)
 from tests.scheduler.test_driver import PausedLeader
 from tests.scheduler.test_node_sets import Store
 
@@ -46,7 +52,7 @@ def test_each_new_field_of_a_spec_has_a_check():
 )
 def test_spec_is_refused_only_for_a_daemon_that_it_involves(spec, roles, outdated_role):
     call = Mock()
-    call.leader.codec.node_sets.is_enabled = outdated_role != "scheduler"
+    call.leader.are_replicas_upgraded = outdated_role != "scheduler"
     call.replica.name, call.replica.config.scheduler = "a", REPLICAS
     call.replica.leadership.decision.get_format_versions.return_value = {"b": FORMAT_VERSION}
     call.replica.peers.outdated_names = {"agent": set(), "service": set(), outdated_role: {"c"}}
@@ -78,7 +84,7 @@ class StoringLeader(PausedLeader):
 
 
 def test_new_cluster_waits_for_no_replica():
-    assert StoringLeader(Store(), 1).codec.node_sets.is_enabled
+    assert StoringLeader(Store(), 1).are_replicas_upgraded
 
 
 def test_next_leader_knows_that_the_upgrade_is_complete():
@@ -87,7 +93,17 @@ def test_next_leader_knows_that_the_upgrade_is_complete():
     leader = StoringLeader(store, 2)
     leader.run_one_step()
     leader = StoringLeader(store, 3)
-    assert not leader.codec.node_sets.is_enabled
+    assert not leader.are_replicas_upgraded
     leader.apply_format_versions(dict.fromkeys("bc", FORMAT_VERSION))
     leader.run_one_step()
-    assert StoringLeader(store, 4).codec.node_sets.is_enabled
+    assert StoringLeader(store, 4).are_replicas_upgraded
+
+
+def test_replica_that_reads_only_node_sets_gets_no_later_record():
+    store, counters = Store(), CounterRecord(sequence=1)
+    store.values[counters.key] = encode_record(counters)
+    leader = StoringLeader(store, 2)
+    leader.apply_format_versions({"b": FORMAT_VERSION, "c": NODE_SET_VERSION})
+    leader.run_one_step()
+    assert (leader.codec.node_sets.is_enabled, leader.are_replicas_upgraded) == (True, False)
+    assert ShareRecord().key not in store.values

@@ -34,7 +34,8 @@ LOADED_PREFIX = "ledger"
 CHECKPOINT_KEY = "history/checkpoint"  # Outside the ledger's prefix, which release 0.1.0 must decode.
 CALL_PREFIX = "calls/"  # Outside the loaded prefixes, which release 0.4.0 must decode.
 # Releases up to 0.5.0 read only version 1, which most records have. 2 marks batches.
-FORMAT_VERSION = 3
+NODE_SET_VERSION = 3
+FORMAT_VERSION = 4
 GRANT_KINDS = ("granted", "regrow_confirmed", "grow_confirmed", "loan_confirmed")  # Of events.
 # An event of these kinds names nodes whose ownership has ended.
 OWNERSHIP_END_KINDS = frozenset(("revoked", "released", "lost", "stopped", "backup_ended")) | {
@@ -465,24 +466,22 @@ Record = (
     | EventRecord
 )
 
-_VERSION_BYTES = (b"\x01", bytes([FORMAT_VERSION]))
+_VERSION_BYTES = {version: bytes([version]) for version in (1, NODE_SET_VERSION, FORMAT_VERSION)}
 _ENCODER = msgspec.msgpack.Encoder()
 _DECODER: msgspec.msgpack.Decoder[Record] = msgspec.msgpack.Decoder(Record)
 
 
 def encode_record(record: Record) -> bytes:
-    """Release 0.5.0 must not lead with a pilot's open request, for which it would start a command."""
-    is_new = type(record) is NodeSetRecord or (
-        type(record) is RunRecord
-        and record.state in ("starting", "running")
-        and bool(record.urgent and record.urgent.pilot)
-    )
-    return _VERSION_BYTES[is_new] + _ENCODER.encode(record)
+    """No earlier release may lead with a pilot's open request, for which it would start a command."""
+    version = NODE_SET_VERSION if type(record) is NodeSetRecord else 1
+    if type(record) is RunRecord and record.urgent and record.urgent.pilot:
+        version = FORMAT_VERSION if record.state in ("starting", "running") else 1
+    return _VERSION_BYTES[version] + _ENCODER.encode(record)
 
 
 def decode_records(values: Mapping[str, bytes]) -> list[Record]:
     for key, value in values.items():
-        if value[:1] not in _VERSION_BYTES:
+        if value[:1] not in _VERSION_BYTES.values():
             raise NodeleaseError(
                 f"ledger record {key!r} has format version {value[0]}, and this release reads "
                 f"up to {FORMAT_VERSION}; upgrade nodelease"

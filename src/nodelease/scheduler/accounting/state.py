@@ -33,7 +33,7 @@ class Accounting:
     # The epochs of the nodes that have not reported since an outage, which is not charged for them yet.
     unproven_epochs: dict[Entry, dict[Node, int]] = field(default_factory=dict)
     shares: ShareRecord = field(default_factory=ShareRecord)
-    can_store_shares: bool = True  # False while a replica of 0.5.0 may have to load the ledger.
+    can_store_shares: bool = True  # False while an earlier release may have to load the ledger.
     ranks: dict[str, ShareRank] = field(default_factory=dict)  # By the owner of a queue entry.
     planned_node_s: dict[str, float] = field(default_factory=dict)  # By share key: used, granted and queued.
     rank_version: int = 0  # Rises when the ranks of existing entries change.

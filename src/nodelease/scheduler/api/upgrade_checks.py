@@ -26,7 +26,7 @@ NEW_FIELDS: dict[str, tuple[NodeRole, ...]] = {
 def require_feature(call: Call, feature: str, *roles: NodeRole) -> None:
     """Raise `RefusedError` unless all replicas, and the connected daemons with `roles`, are upgraded."""
     replica = call.replica
-    if not call.leader.codec.node_sets.is_enabled:
+    if not call.leader.are_replicas_upgraded:
         versions = replica.leadership.decision.get_format_versions(read_clock_s())
         names = [each.name for each in replica.config.scheduler if each.name != replica.name]
         require_upgraded(feature, "scheduler", [n for n in names if versions.get(n, 0) < FORMAT_VERSION])

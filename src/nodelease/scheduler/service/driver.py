@@ -10,7 +10,7 @@ from collections.abc import Callable, Mapping
 from nodelease.config import SiteConfig
 from nodelease.protocol.errors import UnavailableError
 from nodelease.scheduler.core import Output, Scheduler
-from nodelease.scheduler.records import FORMAT_VERSION, ShareRecord
+from nodelease.scheduler.records import FORMAT_VERSION, NODE_SET_VERSION, ShareRecord
 from nodelease.scheduler.service.batch_log import BatchLog
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.ledger_codec import LedgerCodec
@@ -42,7 +42,7 @@ class LeaderDriver(ABC):
         self._has_ended, self._step_allowance_s = False, 0.0
         self._resignation_cause: str | None = None
         # A `ShareRecord` tells each later leader that all replicas are upgraded, even if one is down then.
-        self._has_share_record = False
+        self._has_share_record = self.are_replicas_upgraded = False
         self.successor = ""  # After a resignation. If it is empty, any follower succeeds.
         self._commit_callbacks: list[Callable[[], None]] = []
 
@@ -79,9 +79,11 @@ class LeaderDriver(ABC):
         self.request_step()
 
     def apply_format_versions(self, versions: Mapping[str, int]) -> None:
-        """Store sets of nodes from now on if `versions` shows that each of the other replicas reads them."""
-        reader_count = sum(version >= FORMAT_VERSION for version in versions.values())
-        self.codec.node_sets.is_enabled |= reader_count >= len(self._config.scheduler) - 1
+        """Use each format from now on if `versions` shows that all other replicas read it."""
+        is_complete = len(versions) >= len(self._config.scheduler) - 1
+        min_version = min(versions.values(), default=FORMAT_VERSION) if is_complete else 1
+        self.are_replicas_upgraded |= min_version >= FORMAT_VERSION
+        self.codec.node_sets.is_enabled |= self.are_replicas_upgraded or min_version >= NODE_SET_VERSION
 
     def call_after_commit(self, callback: Callable[[], None]) -> None:
         """Call `callback` once the present state is durable, and never if the term ends first."""
@@ -94,7 +96,7 @@ class LeaderDriver(ABC):
         standby.batch_log.start_term(term)
         standby.node_sets.start_term(term)
         self._has_share_record = ShareRecord in map(type, records)
-        standby.node_sets.is_enabled |= self._has_share_record or not (records or standby.node_index.nodes)
+        self.are_replicas_upgraded = self._has_share_record or not (records or standby.node_index.nodes)
         self.apply_format_versions({})
         self.scheduler = Scheduler(
             self._config,
@@ -140,8 +142,8 @@ class LeaderDriver(ABC):
 
     def _store_upgrade(self) -> None:
         ledger = self.scheduler.ledger
-        ledger.accounting.can_store_shares = self.codec.node_sets.is_enabled
-        if self.codec.node_sets.is_enabled and not self._has_share_record:
+        ledger.accounting.can_store_shares = self.are_replicas_upgraded
+        if self.are_replicas_upgraded and not self._has_share_record:
             ledger.save(ledger.accounting.shares)
             self._has_share_record = True
 
