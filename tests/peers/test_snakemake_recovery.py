@@ -200,6 +200,24 @@ rule write:
     assert (process.wait(TIMEOUT_S), read_words("report")) == (0, ["first", "second"])
 
 
+def test_cache_gets_no_output_of_a_job_that_exited_with_0_at_its_notice(workflow, tmp_path, monkeypatch):
+    monkeypatch.setenv("SNAKEMAKE_OUTPUT_CACHE", str(cache_path := tmp_path / "outputs"))
+    cache_path.mkdir()
+    write_snakefile("""
+rule write:
+    output: "rows"
+    cache: True
+    shell:
+        "trap 'exit 0' TERM; echo first > rows; "
+        "test -e tried || {{ touch tried; while :; do sleep 0.1 || :; done; }}; echo second >> rows"
+""")
+    process = workflow.start_until_tried("--cache", "write")
+    with workflow.reclaim_node(has_notice=True):
+        assert not os.listdir(cache_path)
+    assert process.wait(TIMEOUT_S) == 0
+    assert list(map(read_words, ["rows", *cache_path.iterdir()])) == [["first", "second"]] * 2
+
+
 def test_next_run_cancels_the_task_of_an_input_that_a_checkpoint_adds(workflow):
     # The task outlives its job, like one that is queued again.
     write_snakefile("""

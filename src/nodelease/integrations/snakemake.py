@@ -281,6 +281,8 @@ class Executor(RemoteExecutor):
     def _create_task(self, job: Any) -> TaskSpec:
         memory_mb, runtime_minutes, gpus = map(job.resources.get, ("mem_mb", "runtime", "gpu"))
         script = _refuse_repeated_update(job, self.format_job_exec(job), self.get_python_executable())
+        if self.get_python_executable() != sys.executable and self._may_store_in_cache(job):
+            script = _use_job_module(script, self.get_python_executable())
         script = _unprotect_outputs(job) + script
         try:
             return create_spec(
@@ -294,6 +296,10 @@ class Executor(RemoteExecutor):
             )
         except NodeleaseError as error:
             raise WorkflowError(f"nodelease: cannot submit the job of {job.name}: {error}") from None
+
+    def _may_store_in_cache(self, job: Any) -> bool:
+        has_cache = self.workflow.workflow_settings.cache is not None
+        return has_cache and any(getattr(each.rule, "cache", True) for each in _list_members(job))
 
     def _create_command_fields(self, script: str) -> dict[str, Any]:
         """Use a warm worker unless `script` does more than start this interpreter's Snakemake."""

@@ -14,7 +14,7 @@ import sys
 import threading
 
 from nodelease.functions.worker import MAX_MESSAGE_BYTES, has_children, parse_variables
-from nodelease.integrations.snakemake_job import patch_persistence
+from nodelease.integrations.snakemake_job import patch_snakemake
 from nodelease.linux import PR_SET_CHILD_SUBREAPER, set_process_option
 
 PRELOADED_MODULES = ("snakemake.scheduling.job_scheduler", "smart_open")  # Snakemake imports them late.
@@ -68,7 +68,7 @@ def main() -> None:
     atexit.register(unregister_modules, libraries)  # It runs after the handlers that are registered later.
     cli = importlib.import_module("snakemake.cli")
     cli.get_argument_parser()  # Imports the plugins.
-    patch_persistence()
+    patch_snakemake()
     for name in PRELOADED_MODULES:
         with contextlib.suppress(ImportError):
             importlib.import_module(name)
