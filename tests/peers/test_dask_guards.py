@@ -58,9 +58,14 @@ def test_one_hdf_file_under_a_local_lock_is_refused(tmp_path, monkeypatch):
         frame.to_hdf(tmp_path / "all.h5", key="/part*", scheduler=PicklingExecutor())
 
 
-def test_only_repeated_append_to_csv_fails(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "settings",
+    [{"scheduler": PicklingExecutor()}, {"scheduler": "processes", "pool": PicklingExecutor()}],
+    ids=["scheduler", "pool"],
+)
+def test_only_repeated_append_to_csv_fails(tmp_path, monkeypatch, settings):
     frame = dask.dataframe.from_pandas(pandas.DataFrame({"event": range(4)}), npartitions=2)
-    options = {"index": False, "header": False, "compute_kwargs": {"scheduler": PicklingExecutor()}}
+    options = {"index": False, "header": False, "compute_kwargs": settings}
     monkeypatch.setenv("NODELEASE_ATTEMPT", "1")
     frame.to_csv(str(tmp_path / "all.csv"), single_file=True, **options)
     assert (tmp_path / "all.csv").read_text().split() == list("0123")

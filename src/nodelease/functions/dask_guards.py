@@ -67,13 +67,21 @@ def pickle_call(call: tuple[Any, Any, Any]) -> bytes:
     """Pickle (function, args, kwargs). A call of Dask's that appends will raise if it is repeated."""
     function, args, kwargs = call
     if getattr(function, "__module__", None) == "dask.local":
+        if function.__name__ == "batch_execute_tasks":
+            args = (list(map(_deserialize_task, args[0])),)
         pickler = _TaskPickler(buffer := io.BytesIO())
-        pickler.dump(call)
+        pickler.dump((function, args, kwargs))
         _refuse_disk_shuffle(buffer.getvalue())
         if not pickler.has_append:
             return buffer.getvalue()
         call = (_run_first_attempt, (function, *args), kwargs)
     return pickle_value(call)
+
+
+def _deserialize_task(arguments: tuple[Any, ...]) -> tuple[Any, ...]:
+    """Dask's process scheduler passes each task of `execute_task` as bytes, which no guard would inspect."""
+    key, task, dumps, loads, *others = arguments
+    return (key, loads(task), dumps, importlib.import_module("dask.local").identity, *others)
 
 
 def _refuse_disk_shuffle(pickled_call: bytes) -> None:
