@@ -21,6 +21,5 @@ complete. An `Executor` knows only the attempt's number, so it also refuses a ta
 The list names private functions of Dask, and a renamed one would silently lose its guard. So all guards are in
 `functions/dask_guards.py`, and the extra has an upper bound. Snakemake has one for the same reason.
 
-**Not guarded.** Parsl opens an app's `stdout` for appending, so a repeat leaves 1 2 3 1 2 3 4 5 6, as Parsl's own retry does.
-Truncation to the first attempt's offset removed other apps' rows, and a refusal would fail every app with a log. Mode `"w"`
-avoids it. Snakemake's `update()` outputs already fail loudly when a repeat is unsafe.
+Parsl's `stdout` [needs no guard](bugs/parsl-stdout-repeats-rows-after-reclaim.md), because only the recorded attempt's rows are
+appended. Snakemake's `update()` outputs fail loudly when a repeat is unsafe.

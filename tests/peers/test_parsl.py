@@ -12,6 +12,7 @@ from unittest.mock import Mock
 import parsl
 import psutil
 import pytest
+from parsl.app.errors import BashExitFailure
 from parsl.executors.errors import BadStateException, InvalidResourceSpecification
 from parsl.executors.high_throughput.errors import ManagerLost, WorkerLost
 
@@ -171,7 +172,7 @@ def test_managers_follow_the_backlog(client, tmp_path):
 
 
 @parsl.bash_app
-def run_script(script, stdout=None):
+def run_script(script, stdout=None, stderr=None):
     return script
 
 
@@ -182,17 +183,20 @@ def reclaim_all_nodes(client):
 INTERRUPTED_SCRIPT = "echo first; test $NODELEASE_ATTEMPT != 1 || sleep 1000; echo last"
 
 
-def test_repeated_app_appends_to_stdout_and_keeps_the_rows_of_other_apps(client):
-    Path("rows").touch()
+def test_stdout_has_the_rows_of_other_apps_and_none_of_a_killed_attempt(client):
+    Path("rows").write_text("former\n")
     with parsl.load(create_executor_config()):
-        futures = [run_script(INTERRUPTED_SCRIPT, stdout="rows")]
-        wait_until(lambda: "first" in Path("rows").read_text(), 120, "the first attempt")
-        script = "test $NODELEASE_ATTEMPT != 1 || echo other; until grep -q last rows; do sleep 0.1; done"
-        futures.append(run_script(script, stdout="./rows"))
-        wait_until(lambda: "other" in Path("rows").read_text(), 120, "the other app")
+        script = "echo first; test -e started || { touch started; sleep 1000; }; echo last >&2"
+        future = run_script(script, stdout="rows", stderr="./rows")
+        wait_until(Path("started").exists, 120, "the first attempt")
+        with pytest.raises(BashExitFailure):
+            run_script("echo other; false", stdout="./rows").result()
         reclaim_all_nodes(client)
-        assert [future.result() for future in futures] == [0, 0]
-    assert Path("rows").read_text().split() == ["first", "other", "first", "last"]
+        assert future.result() == 0
+        rows = Path("rows").read_text().splitlines()
+    # Parsl writes the command to `stderr` in three lines.
+    assert rows[:2] + rows[5:] == ["former", "other", "first", "last"]
+    assert not list(Path().glob(".nodelease-call-*"))
 
 
 def test_stdout_of_mode_w_has_no_rows_of_a_killed_attempt(client):

@@ -12,6 +12,7 @@ from typing import Any
 from nodelease.client.client import QueueClient
 from nodelease.client.specs import DurationLike, PathLike
 from nodelease.functions.executor import EXIT_TIMEOUT_S, Executor
+from nodelease.functions.payload_files import PayloadFiles
 from nodelease.protocol.durations import parse_duration
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.tasks import create_lease_id
@@ -46,6 +47,10 @@ class LeasedExecutor(Executor):
         self._lease_thread = threading.Thread(target=self._hold_lease, name="nodelease-lease", daemon=True)
         self._lease_thread.start()
         atexit.register(self._end_lease)
+
+    @property
+    def payload_files(self) -> PayloadFiles:
+        return self._payload_files
 
     def close(self) -> None:
         """Cancel the calls, and wait for their futures."""

@@ -32,11 +32,16 @@ class PayloadFiles:
         self._directory = parent
         self._directory_cleanup = contextlib.ExitStack()
 
-    def write_file(self, data: bytes) -> Path:
+    def reserve_path(self) -> Path:
+        """Return the path of a new file, which the caller passes to `delete_file` afterwards."""
         with self._mutex:
             if not self._paths:
                 self._create_directory()
             self._paths.add(path := self._directory / str(next(self._numbers)))
+        return path
+
+    def write_file(self, data: bytes) -> Path:
+        path = self.reserve_path()
         try:
             path.write_bytes(data)
         except BaseException:

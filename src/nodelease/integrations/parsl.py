@@ -1,5 +1,6 @@
 """A Parsl executor on a pilot's task queue, and a provider for Parsl's own executor."""
 
+import contextlib
 import math
 import os
 import shlex
@@ -26,8 +27,10 @@ from nodelease.client.specs import DurationLike, PathLike, resolve_directory
 from nodelease.functions.executor import TASK_OPTIONS, get_function_name
 from nodelease.functions.leased_executor import LeasedExecutor
 from nodelease.functions.module_path import create_link_script, list_program_directories
+from nodelease.functions.payload_files import PayloadFiles
 from nodelease.functions.payloads import FailureValue
 from nodelease.integrations import parsl_accelerators
+from nodelease.integrations.parsl_output import StagedOutput, find_appended_path
 from nodelease.protocol.shell import create_shell_command
 
 MAX_START_FAILURES = 3  # The block then fails, unless a manager has connected or may still be starting.
@@ -37,10 +40,16 @@ MAX_LOG_EXCERPT_BYTES = 2000
 RetryHandler = Callable[[Exception, Any], float]
 
 
-def _run_app(function: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+def _run_app(
+    function: Callable[..., Any],
+    args: tuple[Any, ...],
+    kwargs: dict[str, Any],
+    output: StagedOutput | None = None,
+) -> Any:
     """Parsl's wrapper of an app returns its exception as a value, which would count as a success."""
     try:
-        result = function(*args, **kwargs)
+        with contextlib.nullcontext() if output is None else output.redirect_streams():
+            result = function(*args, **kwargs)
     except Exception:
         raise
     except BaseException as error:  # Parsl would never finish the app's future.
@@ -49,6 +58,20 @@ def _run_app(function: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[s
         traceback.print_exception(result.get_exception())
         raise FailureValue(result)
     return result
+
+
+def _append_output(output: StagedOutput, files: PayloadFiles, app: Future[Any], call: Future[Any]) -> None:
+    """Complete `app` with the outcome of `call`, once its `stdout` is complete."""
+    try:
+        try:
+            output.append_output()
+        finally:
+            files.delete_file(output.private_path)
+        value = call.result()
+    except BaseException as error:
+        app.set_exception(error)
+    else:
+        app.set_result(value)
 
 
 class NodeleaseExecutor(ParslExecutor):
@@ -73,11 +96,14 @@ class NodeleaseExecutor(ParslExecutor):
         self._lease_s = lease_s
         self._options = options
         self.working_dir: str | None = None  # For Parsl's file staging.
+        self._working_directory = ""
         self._executor: LeasedExecutor | None = None
 
     def start(self) -> None:
         # Parsl submits an app some time after its call, so the directory at `submit` would be arbitrary.
-        working_directory = resolve_directory(self._options.get("working_directory"))
+        working_directory = self._working_directory = resolve_directory(
+            self._options.get("working_directory")
+        )
         self.working_dir = working_directory if self._options.get("working_directory") else None
         options = self._options | {"working_directory": working_directory}
         self._executor = LeasedExecutor(self.pilot, self._config_path, self._lease_s, **options)
@@ -93,7 +119,18 @@ class NodeleaseExecutor(ParslExecutor):
             "name": self._options.get("name") or get_function_name(func),
             **(resource_specification or {}),
         }
-        return self._executor.submit_with_options(options, _run_app, func, args, kwargs)
+        if (path := find_appended_path(kwargs.get("stdout"), self._working_directory)) is None:
+            return self._executor.submit_with_options(options, _run_app, func, args, kwargs)
+        files, app = self._executor.payload_files, Future[Any]()
+        output = StagedOutput(path, files.reserve_path())
+        try:
+            call = self._executor.submit_with_options(options, _run_app, func, args, kwargs, output)
+        except BaseException:
+            files.delete_file(output.private_path)
+            raise
+        app.set_running_or_notify_cancel()
+        call.add_done_callback(partial(_append_output, output, files, app))
+        return app
 
     def shutdown(self) -> None:
         if self._executor is not None:
