@@ -38,7 +38,8 @@ def test_only_the_recorded_success_is_published(start_cluster, tmp_path, monkeyp
     assert attempt > 1
     assert (directory / "1" / "image").read_text() == f"part of attempt {attempt}\nrest\n"
     assert sorted(path.name for path in directory.iterdir()) == [".attempts-p", "1"]
-    assert {path.stem for path in (directory / ".attempts-p").iterdir()} == {"2"}
+    assert (link_path := directory / f".attempts-p/1.{attempt}").resolve() == (directory / "1").resolve()
+    assert {path.stem for path in link_path.parent.iterdir() if path != link_path} == {"2"}
 
 
 def test_next_incarnation_or_a_client_completes_a_publication(start_cluster, tmp_path, monkeypatch):
@@ -55,6 +56,7 @@ def test_next_incarnation_or_a_client_completes_a_publication(start_cluster, tmp
         os.removedirs(published_path / "other")
         wait_until((published_path / "image").exists, TIMEOUT_S, "the publication by the next incarnation")
         wait_until(lambda: client.get_task("p", 1).state == "succeeded", TIMEOUT_S, "the success")
+        os.unlink("out/.attempts-p/1.1")
         published_path.rename("out/.attempts-p/1.1")  # As a pilot of release 0.4.0 can leave it.
         assert client.publish_results("p", "out") == [1] and published_path.exists()
 

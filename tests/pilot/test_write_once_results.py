@@ -1,10 +1,12 @@
 """A result is written once. The node's and the publisher's steps run here on a real directory."""
 
 import asyncio
+import errno
 import os
 import random
 import shutil
 import subprocess
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -23,9 +25,12 @@ from nodelease.results.directories import (
     RECEIPT_NAME,
     STAGING_VARIABLE,
     format_marker_suffix,
+    list_staged_task_ids,
     publish_attempt,
     wrap_command,
 )
+from nodelease.results.publication import PublicationRequest, StagedAttempt
+from nodelease.results.publisher import handle_request
 from tests.pilot.test_publisher import InProcessPublisher, MemoryStore
 
 
@@ -69,6 +74,37 @@ def test_task_fails_on_the_result_of_another_queue(tmp_path, change):
     with pytest.raises(ValueError, match="already has 1, without this task's receipt"):
         run_attempt(tmp_path, "own")
     assert (tmp_path / "1/value").read_text() == "other"
+
+
+def test_path_of_the_attempt_stays_valid(tmp_path):
+    run_attempt(tmp_path, "first")
+    (tmp_path / ".attempts-p/1.1/link").symlink_to(tmp_path / ".attempts-p/1.1/value")
+    assert publish_result(tmp_path)
+    assert (tmp_path / "1/link").read_text() == "first" and not (tmp_path / "1").is_symlink()
+    assert list_staged_task_ids(f"{tmp_path}/.attempts-p") == []
+
+
+def test_publication_is_not_settled_until_its_link_exists(tmp_path, monkeypatch):
+    run_attempt(tmp_path, "first")
+    attempt = StagedAttempt(f"{tmp_path}/.attempts-p", 1, 1, None, format_marker_suffix("p-a", 1))
+    request = PublicationRequest([attempt], queue_id="p-a")
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "symlink", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+        reply = handle_request(request)
+    assert "cannot link" in reply.rename_errors[1]
+    assert not reply.settled_task_ids | reply.missing_task_ids | reply.unmoved_task_ids
+    assert handle_request(request).settled_task_ids == {1}
+    assert (tmp_path / ".attempts-p/1.1/value").read_text() == "first"
+
+
+def test_link_to_a_deleted_result_is_not_published_and_yields_to_a_new_attempt(tmp_path):
+    run_attempt(tmp_path, "first")
+    publish_result(tmp_path)
+    shutil.rmtree(tmp_path / "1")
+    with pytest.raises(NotFoundError):
+        publish_result(tmp_path)
+    run_attempt(tmp_path, "second", epoch=2)
+    assert publish_result(tmp_path, epoch=2) and (tmp_path / "1/value").read_text() == "second"
 
 
 def test_adoption_is_no_success_if_the_result_is_deleted_meanwhile(tmp_path):

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from nodelease.protocol.attempts import ResultTarget
 from nodelease.protocol.message import Command
-from nodelease.results.directories import format_receipt, get_attempt_directory, read_receipt
+from nodelease.results.directories import format_receipt, get_attempt_directory, is_result_link, read_receipt
 
 _DEFAULT_ACL_ATTRIBUTE = "system.posix_acl_default"
 
@@ -37,7 +37,14 @@ def prepare_attempt(
         # A restore repeats attempt ids, and another backup may have recorded the former content as a success.
         for marker_path in path.parent.glob(f"{path.name}-*"):
             marker_path.unlink(missing_ok=True)
-        shutil.rmtree(path)
+        if not path.is_symlink():
+            shutil.rmtree(path)
+        elif is_result_link(path) and path.exists():
+            raise ValueError(
+                f"{path} is the path of the result {path.resolve()}; use another result_directory"
+            )
+        else:
+            path.unlink()
         _create_directories(path, umask)
     if not is_abandoned():
         Path(f"{path}{target.marker_suffix}").touch()

@@ -8,7 +8,8 @@ creates an empty marker file, `ID.ATTEMPT-QUEUE_ID-epochEPOCH`, beside the direc
 sees the file system that the node saw.
 
 A result is written once: nothing here moves, replaces or deletes `DIRECTORY/ID`. Its receipt names its task,
-so a task that the restore of a backup has queued again recognizes it.
+so a task that the restore of a backup has queued again recognizes it. The attempt's path becomes a symbolic
+link to the result, whose files may refer to each other by that path.
 """
 
 import contextlib
@@ -38,6 +39,8 @@ WRAPPER_ARGUMENT_COUNT = 4
 _STALE_RETRY_INTERVAL_S = 0.002
 # A rename that fails with one of these needs the user's action. A full or failing file system may recover.
 _REFUSAL_ERRNOS = {errno.EEXIST, errno.ENOTEMPTY, errno.ENOTDIR, errno.EACCES, errno.EPERM, errno.EXDEV}
+_NO_LINK_ERRNOS = {errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS}  # The file system has no symbolic links.
+_LINK_PATTERN = re.compile(r"\.\./[0-9]+")
 _ATTEMPT_PATTERN = re.compile(r"([0-9]{1,18})\.[0-9]+")
 
 
@@ -87,12 +90,26 @@ def require_writable_staging_directory(staging_directory: str) -> None:
 
 def list_staged_task_ids(staging_directory: str) -> list[int]:
     try:
-        names = os.listdir(staging_directory)
+        names = [
+            name
+            for name in os.listdir(staging_directory)
+            if not is_result_link(f"{staging_directory}/{name}")
+        ]
     except (FileNotFoundError, NotADirectoryError):
         return []
     except OSError as error:
         raise NodeleaseError(f"cannot list {staging_directory}: {error.strerror}") from None
     return sorted({int(match[1]) for match in map(_ATTEMPT_PATTERN.fullmatch, names) if match})
+
+
+def is_result_link(attempt_path: Path | str) -> bool:
+    """Return whether a publication has left a link there. A task may replace its directory with its own."""
+    try:
+        return bool(_LINK_PATTERN.fullmatch(os.readlink(attempt_path)))
+    except OSError as error:
+        if error.errno in (errno.EINVAL, errno.ENOENT, errno.ENOTDIR):
+            return False
+        raise
 
 
 def format_receipt(queue_id: str, result_id: int, task_digest: str) -> bytes:
@@ -133,6 +150,7 @@ def publish_attempt(
             with contextlib.suppress(OSError):
                 revalidate_directories(reversed(recorded_path.parents))
             if _is_published(recorded_path, target_path, marker_suffix, receipt):
+                _link_result(recorded_path, target_path)
                 return False
             _rename_attempt(recorded_path, target_path, marker_suffix, receipt)
     except OSError as error:
@@ -140,9 +158,28 @@ def publish_attempt(
         is_refused = error.errno in _REFUSAL_ERRNOS
         error_type = NotFoundError if is_missing else ConflictError if is_refused else NodeleaseError
         raise error_type(f"cannot rename {recorded_path} to {target_path}: {error.strerror}") from None
+    _link_result(recorded_path, target_path)
     for earlier_attempt in range(1, attempt):
         shutil.rmtree(recorded_path.with_suffix(f".{earlier_attempt}"), ignore_errors=True)
     return True
+
+
+def _link_result(recorded_path: Path, target_path: Path) -> None:
+    """The rename has taken effect, so an error is neither a refusal nor an absence."""
+    try:
+        recorded_path.symlink_to(f"../{target_path.name}")
+    except (FileExistsError, FileNotFoundError):  # A repetition, or the user has deleted the directory.
+        pass
+    except OSError as error:
+        if error.errno not in _NO_LINK_ERRNOS:
+            raise NodeleaseError(f"cannot link {recorded_path} to {target_path}: {error.strerror}") from None
+
+
+def has_staged_attempt(attempt_path: Path | str) -> bool:
+    """Return True only with proof that the attempt's directory has not been renamed."""
+    with contextlib.suppress(OSError):
+        return os.path.lexists(attempt_path) and not is_result_link(attempt_path)
+    return False
 
 
 def revalidate_directories(
@@ -186,13 +223,15 @@ def _is_published(recorded_path: Path, target_path: Path, marker_suffix: str, re
         return found_receipt == receipt
     # Publishers up to release 0.5.0 wrote no receipt.
     has_marker = not marker_suffix or Path(f"{recorded_path}{marker_suffix}").exists()
-    return has_marker and target_path.exists() and not os.path.lexists(recorded_path)
+    return has_marker and target_path.exists() and not has_staged_attempt(recorded_path)
 
 
 def _rename_attempt(recorded_path: Path, target_path: Path, marker_suffix: str, receipt: bytes) -> None:
     if marker_suffix:
         os.stat(f"{recorded_path}{marker_suffix}")
     mode = recorded_path.lstat().st_mode
+    if stat.S_ISLNK(mode) and is_result_link(recorded_path):
+        raise OSError(errno.ENOENT, os.strerror(errno.ENOENT))
     if os.path.lexists(target_path):  # rename(2) would replace a file or an empty directory.
         raise OSError(errno.EEXIST, os.strerror(errno.EEXIST))
     # The receipt and the `..` entry need permissions that a task may have removed.

@@ -12,6 +12,7 @@ from nodelease import linux
 from nodelease.files import sync_path
 from nodelease.protocol.errors import ConflictError, NodeleaseError, NotFoundError
 from nodelease.results.directories import (
+    has_staged_attempt,
     list_staged_task_ids,
     publish_attempt,
     require_writable_staging_directory,
@@ -26,6 +27,8 @@ _threads = ThreadPoolExecutor(THREAD_COUNT)
 def _sync_publications(staging_directory: str) -> None:
     try:
         sync_path(Path(staging_directory).parent)
+        with contextlib.suppress(FileNotFoundError):
+            sync_path(Path(staging_directory))  # For the links.
     except PermissionError:  # The user may add entries to that directory, but not read it.
         descriptor = os.open(staging_directory, os.O_RDONLY)
         try:
@@ -46,7 +49,7 @@ def handle_request(request: PublicationRequest) -> PublicationReply:
         except NodeleaseError as error:
             if isinstance(error, NotFoundError):
                 reply.missing_task_ids.add(task_id)
-            elif os.path.lexists(f"{staging_directory}/{task_id}.{attempt}"):
+            elif has_staged_attempt(f"{staging_directory}/{task_id}.{attempt}"):
                 reply.unmoved_task_ids.add(task_id)
                 if isinstance(error, ConflictError):
                     reply.refused_task_ids.add(task_id)

@@ -1,0 +1,13 @@
+# A result that named its own directory read as zeros
+
+- **Found by:** An independent test of plain use.
+- **Symptom:** An HDF5 virtual dataset named its parts below `$NODELEASE_RESULT_DIRECTORY`. After the publication it read as
+  zeros, without an error.
+- **Cause:** The rename to `DIR/ID` ended that path.
+- **Fix:** The publisher leaves a relative symbolic link there, and syncs it before the success counts.
+- **Rejected:** Leaving the directory in place, with `DIR/ID` as the link. Then `cp -r`, `tar`, `rsync -a`, `find` and `mv` of a
+  result silently handle only the link, and the deletion of `.attempts-PILOT`, which was harmless, deletes every result.
+- **Cost:** One link for each result stays in `DIR/.attempts-PILOT`, where a copy that follows links finds the result twice. Each
+  batch has a second sync of a directory. A file system without symbolic links gets none. An agent of 0.5.0 cannot reuse the name
+  of a link whose result was deleted, so that attempt does not start.
+- **Tests:** `test_path_of_the_attempt_stays_valid` and the two after it in `tests/pilot/test_write_once_results.py`.
