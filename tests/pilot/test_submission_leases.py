@@ -77,6 +77,16 @@ def test_pause_of_the_pilot_does_not_count_as_silence():
     assert list_cancelled_ids(harness) == []
 
 
+def test_outage_of_the_authentication_does_not_count_as_silence(harness):
+    harness.pilot.core.can_authenticate = lambda _: False
+    harness.run_for(3 * LEASE_S)
+    harness.pilot.core.can_authenticate = lambda _: True
+    harness.run_for(LEASE_S - 1)
+    assert list_cancelled_ids(harness) == []
+    harness.run_for(3)
+    assert list_cancelled_ids(harness) == [1, 2, 3, 6, 7, 8, 9]
+
+
 def test_lease_ends_with_its_last_task():
     harness = Harness()
     harness.grant()

@@ -181,6 +181,18 @@ def test_lease_expires_only_without_reports():
         harness.get_workers()
 
 
+def test_lease_does_not_expire_in_an_outage_of_the_authentication():
+    harness = PoolHarness()
+    harness.grant()
+    harness.start_pool(lease_s=10)
+    harness.pilot.core.can_authenticate = lambda _: False
+    harness.run_for(30)
+    assert harness.count_processes() == [1, 1]
+    harness.pilot.core.can_authenticate = lambda _: True
+    harness.run_for(11)
+    assert harness.count_processes() == [0, 0]
+
+
 def test_pool_without_a_lease_ends_with_the_pilot():
     harness = PoolHarness(1)
     harness.grant()

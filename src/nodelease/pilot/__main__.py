@@ -8,10 +8,10 @@ import socket
 import sys
 from pathlib import Path
 
-from nodelease.api.authentication import Authenticator
 from nodelease.api.server import start_api
 from nodelease.config import load_site_config
 from nodelease.daemon import reserve_descriptors, run_daemon
+from nodelease.pilot.authentication import MonitoredAuthenticator
 from nodelease.pilot.service import PilotService
 from nodelease.pilot.task_routes import TaskRoutes
 from nodelease.pilot.task_service import TaskService
@@ -33,7 +33,8 @@ async def serve_pilot(config_path: Path, service_host: str, host: str, name: str
     store_client = StoreClient(config, service_host)
     try:
         service = PilotService(config, identity, name, incarnation, store_client)
-        authenticator = Authenticator(config, store_client)
+        authenticator = MonitoredAuthenticator(config, store_client)
+        service.core.can_authenticate = authenticator.is_available
         for component in (store_client, service, authenticator):
             RELOADER.subscribe(component.apply_config)
         url_host = f"[{host}]" if ":" in host else host

@@ -1,6 +1,6 @@
 """The negotiator and the dispatcher, wired together without I/O."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from nodelease.allocation.negotiator import Negotiator
 from nodelease.config import Policy, Timeouts
@@ -34,6 +34,8 @@ class PilotCore:
         self.dispatcher: Dispatcher | None = None  # None until the queue is recovered.
         self.workload: AdvisedWorkload | None = None
         self.submission_leases: SubmissionLeases  # Set with `dispatcher`.
+        # Takes the time. While it is false, no renewal of a client's lease can arrive.
+        self.can_authenticate: Callable[[float], bool] = lambda _: True
         self._incarnation = incarnation
         self._timeouts = timeouts
         self._policy = policy
@@ -85,14 +87,15 @@ class PilotCore:
         negotiator, dispatcher = self.negotiator, self.dispatcher
         if dispatcher is not None:
             self._apply_grants(dispatcher, now_s)
+            counts_silence = self.can_authenticate(now_s)
             if now_s >= self._next_session_tick_s:
                 self._next_session_tick_s = now_s + SESSION_TICK_INTERVAL_S
                 dispatcher.handle_tick(now_s, negotiator.lease_renewed_at_s, negotiator.clock_offset_s)
-                self.submission_leases.handle_tick(now_s)
+                self.submission_leases.handle_tick(now_s, counts_silence=counts_silence)
             if dispatcher.queue.jobs:
                 dispatcher.queue.run_jobs()
             if self.workload is not None:
-                self.workload.pool.advance(now_s)
+                self.workload.pool.advance(now_s, counts_silence=counts_silence)
             dispatcher.dispatch(now_s)
         negotiator.negotiate(now_s)
         if now_s >= self._next_tick_s:

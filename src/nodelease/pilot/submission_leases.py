@@ -12,7 +12,7 @@ MAX_PRUNED_RANGE_COUNT = 250  # Of one lease in one tick.
 
 @dataclass(slots=True)
 class _Timer:
-    silence_s: float = 0.0  # Without pauses of this process.
+    silence_s: float = 0.0  # Without pauses of this process, and outages of its authentication.
     renewed_at_s: float = -math.inf
 
 
@@ -35,11 +35,12 @@ class SubmissionLeases:
         ages_s = {id: now_s - self._timers.get(id, _Timer()).renewed_at_s for id in self._ranges}
         return {id: age_s if age_s < math.inf else None for id, age_s in ages_s.items()}
 
-    def handle_tick(self, now_s: float) -> None:
+    def handle_tick(self, now_s: float, *, counts_silence: bool) -> None:
         elapsed_s, self._now_s = min(now_s - self._now_s, MAX_TICK_GAP_S), now_s
         for lease_id in list(self._ranges):
             timer = self._timers.setdefault(lease_id, _Timer())
-            timer.silence_s += elapsed_s
+            if counts_silence:
+                timer.silence_s += elapsed_s
             if timer.silence_s > get_lease_duration_s(lease_id):
                 timer.silence_s = 0.0
                 self._cancel_tasks(lease_id)

@@ -139,11 +139,12 @@ class WorkerPool:
             raise ConflictError(f"the worker pool with $id has ended: {reason}", id=pool_id)
         return self.spec
 
-    def advance(self, now_s: float) -> None:
+    def advance(self, now_s: float, *, counts_silence: bool) -> None:
         elapsed_s, self._now_s = now_s - self._now_s, now_s
         if self.spec is None and not self.tasks:
             return
-        self.silence_s += min(elapsed_s, MAX_TICK_GAP_S)
+        if counts_silence:
+            self.silence_s += min(elapsed_s, MAX_TICK_GAP_S)
         grants_version = self._negotiator.grants_version
         if now_s < self._reconciled_at_s + RECONCILE_INTERVAL_S and grants_version == self._grants_version:
             return
