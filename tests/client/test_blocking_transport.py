@@ -39,3 +39,15 @@ def test_connection_that_fails_after_its_ack_timeout_is_not_opened_again(monkeyp
     with pytest.raises(ConnectionResetError):
         run_synchronously(transport.send_request("host:1", "GET", "/", None, math.inf, PathTimeouts(0, 1)))
     assert transport._exchange.call_count == 1
+
+
+def test_timeout_of_an_idle_connection_discards_the_others(monkeypatch):
+    """A firewall that has forgotten one of them has forgotten all."""
+    monkeypatch.setattr(blocking_transport, "create_tls_context", Mock())
+    transport, connections = blocking_transport.BlockingTransport(Mock()), [Mock() for _ in range(5)]
+    transport._idle[os.getpid(), "host:1"].extend(connections)
+    transport._exchange = Mock(side_effect=TimeoutError)
+    with pytest.raises(TimeoutError):
+        run_synchronously(transport.send_request("host:1", "GET", "/", None, math.inf))
+    assert transport._exchange.call_count == 1
+    assert all(connection.close.called for connection in connections)

@@ -61,11 +61,11 @@ class BlockingTransport:
                 response = self._exchange(connection, method, target, body, deadline_s, path_timeouts)
             except BaseException as error:
                 connection.close()
-                if is_reused and isinstance(error, ConnectionError | ssl.SSLError):
+                if is_reused and isinstance(error, OSError):
                     # The server has closed it, or its path has failed, which `ssl` can report as an end of
-                    # file. Each other connection would then wait for `ack_timeout_s` too.
+                    # file. Each other connection would then wait for its timeout too.
                     _close_connections(idle)
-                    if read_clock_s() < failure_time_s:
+                    if isinstance(error, ConnectionError | ssl.SSLError) and read_clock_s() < failure_time_s:
                         continue
                 reload_authorities(self._context, self._config, error)
                 raise
