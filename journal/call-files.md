@@ -46,4 +46,4 @@ after 30 s; a plain program would hang.
 - We expected every open file to have a descriptor. `dbm.dumb`, the fallback of `shelve`, has none, and a call that left one open succeeded
   with a stale index. The worker wraps the public `dbm.dumb.open`, and `len` raises once the database is closed.
 
-**What remains** is the same in a process pool: a reused worker runs no `atexit` handler, and an import sets its variables again.
+`atexit` handlers and sockets have [their own entry](bugs/call-loses-atexit-and-socket-data.md).

@@ -6,8 +6,8 @@
 
 **Cause:** The worker reset the environment for each call, but kept the modules.
 
-**Fix:** An audit hook applies the changes made during an import to the environment that is restored.
+**Fix:** A wrapper of `os.putenv` applies the changes made during an import to the environment that is restored.
 
-**Cost:** A Python call for each audit event, not measured. An `os.chdir` during an import is still reset.
+**Cost:** An `os.chdir` during an import is still reset.
 
 **Tests:** `tests/reproductions/clients/variables_set_at_import_are_reset.py`, `tests/functions/test_call_state.py`.

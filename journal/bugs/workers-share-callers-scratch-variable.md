@@ -5,5 +5,5 @@
   each other's results.
 - **Cause:** The fix of `import-overrides-callers-state.md` reset each inherited variable after the import.
 - **Fix:** That is undone, because the worker cannot tell whether the caller's value comes from the same import.
-- **Cost:** That bug is open for variables.
-- **Tests:** `tests/reproductions/clients/workers_share_callers_scratch_variable.py`.
+- **Cost:** None. The caller now tells the worker where its values come from.
+- **Tests:** `tests/functions/test_caller_variables.py`.

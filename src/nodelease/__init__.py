@@ -6,6 +6,8 @@ The public names load on first use, because every agent imports this package.
 import importlib
 from typing import TYPE_CHECKING
 
+from nodelease import variable_origins  # noqa: F401 (it must see the program's later imports)
+
 if TYPE_CHECKING:
     from nodelease.client.allocation import Allocation
     from nodelease.client.async_client import AsyncClient

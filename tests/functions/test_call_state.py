@@ -58,7 +58,6 @@ def test_only_variables_set_by_import_persist(executor, tmp_path):
 
 @pytest.mark.parametrize("sample", ["default", "quartz"])
 def test_import_does_not_override_later_state_of_caller(executor, tmp_path, sample):
-    """A variable is the exception: the worker's import sets it again, as in a spawned process pool."""
     (tmp_path / "beamline.py").write_text(
         "import os, sys\n"
         "os.environ.update(SAMPLE='default', HOSTNAME='imported')\n"
@@ -78,7 +77,7 @@ sys.path.insert(0, "/overrides")
 with nodelease.Executor("functions") as executor:
     for _ in range(2):
         state = executor.submit(beamline.get_state).result()
-        assert state == ("default", *beamline.get_state()[1:]), state
+        assert state == beamline.get_state(), state
 """
     (tmp_path / "program.py").write_text(program)
     subprocess.run([sys.executable, tmp_path / "program.py"], check=True, timeout=TIMEOUT_S)

@@ -30,6 +30,23 @@ def test_variable_that_an_import_sets_has_the_value_of_the_worker(executor, tmp_
     assert owner_pid == worker_pid != os.getpid()
 
 
+def test_later_change_of_the_caller_overrides_an_import(executor, tmp_path, monkeypatch):
+    names = ("SCAN_CHANGED", "SCAN_DELETED", "SCAN_CONFIGURED", "SCAN_KEPT")
+    (tmp_path / "scan_defaults.py").write_text(
+        f"import os\nos.environ.update(dict.fromkeys({names}, 'draft'))\n"
+        f"def get_values():\n    return list(map(os.getenv, {names}))\n"
+    )
+    (tmp_path / "scan_config.py").write_text("import os\nos.environ['SCAN_CONFIGURED'] = 'site'\n")
+    for name in names:
+        monkeypatch.setenv(name, "")  # The teardown then undoes the changes.
+    get_values = importlib.import_module("scan_defaults").get_values
+    importlib.import_module("scan_config")
+    os.environ["SCAN_CHANGED"] = "final"
+    del os.environ["SCAN_DELETED"]
+    for _ in range(2):
+        assert executor.submit(get_values).result(TIMEOUT_S) == ["final", None, "site", "draft"]
+
+
 def test_thousands_of_file_names_need_no_payload_directory(executor, tmp_path, monkeypatch):
     monkeypatch.setattr(sys, "argv", ["program.py", *(f"frame-{index:06}.tif" for index in range(2000))])
     with Executor("functions", payload_directory=tmp_path / "missing") as new_executor:

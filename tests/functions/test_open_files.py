@@ -13,6 +13,7 @@ import os
 import re
 import resource
 import shelve
+import socket
 import sqlite3
 import sys
 import tarfile
@@ -111,6 +112,16 @@ def test_call_fails_unless_it_closes_its_shelf_without_a_descriptor(executor, tm
     executor.submit(write_value, None, "r", False).result(TIMEOUT_S)
     with shelve.open("shelf", "r") as shelf:
         assert shelf["key"] == "new" * 1000
+
+
+def test_buffer_of_a_socket_is_flushed(executor):
+    def write_row():
+        sender, sys.receiver = socket.socketpair()
+        sys.row_file = sender.makefile("w")
+        sys.row_file.write("row")
+
+    executor.submit(write_row).result(TIMEOUT_S)
+    assert executor.submit(lambda: sys.receiver.recv(10, socket.MSG_DONTWAIT)).result(TIMEOUT_S) == b"row"
 
 
 def test_buffer_does_not_hide_the_compressor_of_a_handler(executor, tmp_path):

@@ -72,10 +72,39 @@ def test_atexit_handler_drains_a_daemon_thread(executor, tmp_path):
     assert (tmp_path / "rows").read_text().split() == list(map(str, range(1000)))
 
 
-def test_no_atexit_handler_runs_in_a_reused_worker(executor, tmp_path):
+def test_success_waits_for_the_atexit_handler_of_a_call(executor, tmp_path):
     executor.submit(lambda: bool(atexit.register((tmp_path / "summary").touch))).result(TIMEOUT_S)
-    executor.submit(abs, 0).result(TIMEOUT_S)
-    assert not (tmp_path / "summary").exists()
+    assert (tmp_path / "summary").exists()
+
+
+def test_success_waits_for_the_atexit_handler_of_an_own_module(executor, tmp_path):
+    (tmp_path / "row_buffer.py").write_text(
+        "import atexit\n"
+        "rows = []\n"
+        "@atexit.register\n"
+        "def write_rows():\n"
+        "    with open('rows', 'a') as file:\n"
+        "        file.writelines(rows)\n"
+    )
+
+    def add_row(row):
+        importlib.import_module("row_buffer").rows.append(row)
+        assert row != "failed"
+
+    futures = [executor.submit(add_row, row) for row in ("a", "failed", "b")]
+    assert [future.exception(TIMEOUT_S) is None for future in futures] == [True, False, True]
+    assert sorted((tmp_path / "rows").read_text()) == ["a", "b"]
+
+
+def test_handlers_of_libraries_and_of_the_initializer_do_not_end_the_worker(executor):
+    def use_libraries():
+        importlib.import_module("tempfile").TemporaryDirectory().cleanup()
+        importlib.import_module("fsspec.asyn")
+        atexit.unregister(atexit.register(os.getcwd))
+        return os.getpid()
+
+    with Executor("functions", initializer=lambda: atexit.register(print)) as new_executor:
+        assert len({new_executor.submit(use_libraries).result(TIMEOUT_S) for _ in range(2)}) == 1
 
 
 def test_thread_that_does_not_finish_fails_its_call(executor, tmp_path):

@@ -30,7 +30,9 @@ from nodelease.functions import payloads
 from nodelease.functions.caller_state import (
     ARGUMENTS_VARIABLE,
     DIRECTORY_VARIABLE,
+    ORIGINS_VARIABLE,
     encode_arguments,
+    encode_origins,
     encode_variable,
 )
 from nodelease.functions.dask_guards import get_hash_seed, pickle_call, select_task_shuffle
@@ -199,7 +201,7 @@ class Executor(concurrent.futures.Executor):
             replace(spec, worker_request=request, name=spec.name or get_function_name(fn)),
             payload_path,
             inheritance,
-            add_module_path(self._environment, self._module_directory),
+            add_module_path(self._environment, self._module_directory) | {ORIGINS_VARIABLE: encode_origins()},
             working_directory,
         )
         with self._condition:

@@ -13,6 +13,7 @@ import itertools
 import json
 import logging
 import os
+import socket
 import stat
 import sys
 import threading
@@ -60,6 +61,27 @@ class _DumbDatabases:
                 yield path
 
 
+class _SocketFiles:
+    """A socket may stay open, as a cached connection does, so the buffer of its `makefile` is flushed."""
+
+    def __init__(self) -> None:
+        self._files = weakref.WeakValueDictionary[int, Any]()
+        make_file, numbers = socket.socket.makefile, itertools.count()
+
+        @functools.wraps(make_file)
+        def make_and_record(*args: Any, **kwargs: Any) -> Any:
+            if (file := make_file(*args, **kwargs)).writable():
+                self._files[next(numbers)] = file
+            return file
+
+        socket.socket.makefile = make_and_record  # type: ignore[method-assign]
+
+    def flush_files(self) -> None:
+        for file in list(self._files.values()) if self._files else ():
+            with contextlib.suppress(ValueError):  # It is closed or detached.
+                file.flush()
+
+
 class OpenFiles:
     def __init__(self, worker_descriptors: Collection[int]) -> None:
         patterns = json.loads(os.environ.pop(PATTERNS_VARIABLE, "[]"))
@@ -68,7 +90,7 @@ class OpenFiles:
         self._worker_descriptors = set(worker_descriptors)
         self._log_status = os.fstat(2)
         self._log_descriptors: list[int] = []
-        self._dumb_databases = _DumbDatabases()
+        self._dumb_databases, self._socket_files = _DumbDatabases(), _SocketFiles()
 
     def replace_log(self, log_descriptor: int) -> None:
         """Redirect each descriptor of the previous attempt's log, as from `open("/dev/stderr")`."""
@@ -81,6 +103,7 @@ class OpenFiles:
     def require_closed_files(self, result_descriptor: int) -> None:
         """Raise OSError for a writable file that neither a pattern allows nor a `logging` handler flushes."""
         _flush_memory_handlers()
+        self._socket_files.flush_files()
         descriptors = set(map(int, os.listdir("/proc/self/fd"))) - self._worker_descriptors
         descriptors.discard(result_descriptor)
         paths = {each: path for each in descriptors if (path := self._read_writable_path(each))}

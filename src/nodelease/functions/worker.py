@@ -13,17 +13,15 @@ With `NODELEASE_KEEP_WARM` in its environment, only a process that needs its GPU
 """
 
 import ctypes
-import inspect
 import os
 import posix
 import socket
 import sys
 import threading
-import traceback
 from functools import partial
 from typing import Any
 
-from nodelease.functions.caller_state import DIRECTORY_VARIABLE, restore_arguments
+from nodelease.functions.caller_state import DIRECTORY_VARIABLE, ImportedVariables, restore_arguments
 from nodelease.functions.initializer import Initializer
 from nodelease.functions.module_path import restore_path_order, restore_python_path
 from nodelease.functions.open_files import OpenFiles
@@ -45,10 +43,9 @@ def serve_requests() -> None:
     restore_arguments()
     working_directory = os.environ.pop(DIRECTORY_VARIABLE, None) or os.getcwd()
     open_files, worker_exit = OpenFiles([connection.fileno(), null_descriptor]), WorkerExit()
-    initializer = Initializer()
-    worker_pid, environment = os.getpid(), dict(os.environb)
+    initializer, variables = Initializer(), ImportedVariables()
+    worker_pid, environment = os.getpid(), variables.environment
     umask, is_reusable = os.umask(0o077), True
-    _track_import_variables(environment)
 
     def load_call(data: bytes) -> Any:
         if initializer.is_pending:
@@ -58,22 +55,28 @@ def serve_requests() -> None:
             environment.update(os.environb.items() - former_variables.items())
             for name in former_variables.keys() - os.environb.keys():
                 environment.pop(name, None)
+            worker_exit.pending_handlers.clear()  # Like its threads, they outlive each call.
             os.chdir(working_directory)
         return load_pickle(data)
 
     def load_pickle(data: bytes) -> Any:
-        """The caller has imported the same modules before `submit`, so its state overrides their changes.
-
-        A variable keeps the import's value, which may be specific to this process.
-        """
-        module_count, original_path = len(sys.modules), sys.path[:]
+        """The caller has imported the same modules before `submit`, so its state overrides their changes."""
+        module_count, original_path, former_environment = len(sys.modules), sys.path[:], environment.copy()
         try:
             return initializer.load_pickle(data)
         finally:
             if len(sys.modules) != module_count:
                 restore_path_order(original_path)
+                variables.restore_variables(former_environment)
                 os.chdir(working_directory)
                 os.umask(umask)
+
+    def has_open_files(descriptor: int) -> bool:
+        try:
+            open_files.require_closed_files(descriptor)
+        except Exception:
+            return True
+        return False
 
     def report_result(descriptor: int, result: bytes, exit_code: int, error: Exception | None = None) -> int:
         """Write `result`, or the error that replaces a success, and return the exit code."""
@@ -110,9 +113,11 @@ def serve_requests() -> None:
             os._exit(exit_code)
         stop_progress_monitors()
         has_leftovers = not initializer.threads.issuperset(threading.enumerate()) or has_children()
-        if has_leftovers and exit_code == 0:
+        # An exit would write the buffers of open files, so such a call fails first.
+        needs_exit = has_leftovers or (worker_exit.pending_handlers and not has_open_files(result_descriptor))
+        if needs_exit and exit_code == 0:
             worker_exit.exit_normally(partial(report_result, result_descriptor, result, exit_code))
-        is_reusable = not (has_leftovers or initializer.is_pending or _has_closed_stream())
+        is_reusable = not (needs_exit or initializer.is_pending or _has_closed_stream())
         # The result and the answer follow each other at once, so that they wake the supervisor only once.
         exit_code = report_result(result_descriptor, result, exit_code)
         if not is_reusable:
@@ -134,22 +139,6 @@ def _redirect_output(descriptor: int) -> None:
         _LIBC.fflush(c_stream)
     os.dup2(descriptor, 1)
     os.dup2(descriptor, 2)
-
-
-def _track_import_variables(environment: dict[bytes, bytes]) -> None:
-    """Apply to `environment` each change of a variable during an import, because the module persists."""
-
-    def record_change(event: str, arguments: tuple[Any, ...]) -> None:
-        if event in ("os.putenv", "os.unsetenv") and any(
-            frame.f_code.co_filename == "<frozen importlib._bootstrap>"
-            for frame, _ in traceback.walk_stack(inspect.currentframe())
-        ):
-            if event == "os.unsetenv":
-                environment.pop(arguments[0], None)
-            elif arguments[0]:  # The event precedes the rejection of an empty name.
-                environment[arguments[0]] = arguments[1]
-
-    sys.addaudithook(record_change)
 
 
 def _set_environment(environment: dict[bytes, bytes]) -> None:

@@ -1,4 +1,4 @@
-"""Ends a worker whose call has left threads or processes, through the interpreter's own exit."""
+"""Ends a worker whose call has left threads, processes or `atexit` handlers, as a program ends."""
 
 import atexit
 import ctypes
@@ -6,12 +6,18 @@ import io
 import logging
 import os
 import signal
+import site
 import sys
 import threading
 from collections.abc import Callable
-from typing import NoReturn
+from types import FrameType
+from typing import Any, NoReturn
+
+from nodelease.variable_origins import find_importing_frame
 
 EXIT_TIMEOUT_S = 30.0
+
+_PACKAGE_PREFIXES = tuple(f"{path}/" for path in (*site.getsitepackages(), site.getusersitepackages()))
 
 
 def stop_progress_monitors() -> None:
@@ -27,7 +33,28 @@ class WorkerExit:
 
     def __init__(self) -> None:
         self._report_result: Callable[[Exception | None], int] | None = None
+        self.pending_handlers: list[Callable[..., Any]] = []  # They may hold data of the call.
         atexit.register(self._finish_exit)
+        self._track_handlers()
+
+    def _track_handlers(self) -> None:
+        register, unregister = atexit.register, atexit.unregister
+
+        def register_handler(handler: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+            register(handler, *args, **kwargs)
+            # The handler of a thread, such as tqdm's, matters only while that runs.
+            is_of_thread = isinstance(getattr(handler, "__self__", None), threading.Thread)
+            if not is_of_thread and not _is_library_setup(sys._getframe(1)):
+                self.pending_handlers.append(handler)
+            return handler
+
+        def unregister_handler(handler: Callable[..., Any], /) -> None:
+            unregister(handler)
+            self.pending_handlers[:] = [each for each in self.pending_handlers if each != handler]
+
+        for name, wrapper in (("register", register_handler), ("unregister", unregister_handler)):
+            wrapper.__module__, wrapper.__qualname__ = "atexit", name  # For pickle.
+            setattr(atexit, name, wrapper)
 
     def exit_normally(self, report_result: Callable[[Exception | None], int]) -> NoReturn:
         """Call `report_result`, which returns the exit code, once the threads and the handlers have ended.
@@ -64,6 +91,19 @@ class WorkerExit:
         if exit_code := self._report_result(None):
             os._exit(exit_code)
         _replace_standard_streams()
+
+
+def _is_library_setup(frame: FrameType) -> bool:
+    """Return whether `frame` is of the standard library, or of an installed package's import.
+
+    Many register a handler that only frees resources, and would end the worker after every call.
+    """
+    if str(frame.f_globals.get("__name__")).partition(".")[0] in sys.stdlib_module_names:
+        return True
+    module_frame = find_importing_frame(frame)
+    return module_frame is not None and module_frame.f_code.co_filename.startswith(
+        (*_PACKAGE_PREFIXES, "<frozen ")
+    )
 
 
 def _replace_standard_streams() -> None:
