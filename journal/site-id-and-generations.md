@@ -20,7 +20,8 @@ new restore. The administrator knows both.
 | The id in `site.toml`, which daemons compare | Daemons of 0.5.0 reject an unknown key, so it could not precede a rolling upgrade |
 | The id in the store | Agents do not reach the store, and a restore runs without it |
 | **A command writes the id into both directories, and daemons require the file** | Chosen. `doctor` and a restore also compare the two |
-| **`--generation` is required** | Chosen. It must exceed that of every other restore, and of this one once a member has started |
+| **That command also writes the id into `site.toml`, as a comment that daemons compare** | Chosen later, because an agent used another site's directory. Earlier releases ignore it. A copied configuration with another, empty `output_directory` gets a new id |
+| **`--generation` is required** | Chosen. It must exceed that of every other restore, and of this one once a majority has started |
 
 At first an agent started without the file, so an administrator who skipped the command lost every large output. It now refuses to
 start, and its unit retries. The other daemons start, because without the file they only keep data in the store or answer with an

@@ -8,6 +8,7 @@ Every call can hang. Each decision is a change of a directory, which no client's
 import contextlib
 import os
 import shutil
+from collections.abc import Iterable
 from pathlib import Path
 
 from nodelease.directory_markers import require_mounted_directory
@@ -23,11 +24,18 @@ class LeasePermits:
         self._output_directory = Path(output_directory)
         self._directory = Path(output_directory, DIRECTORY_NAME, queue_id)
 
-    def open_generation(self, incarnation: int) -> None:
-        """Permit the grants of this generation, and revoke the earlier ones, which a backup may not list."""
+    def open_generation(self, incarnation: int, revoked_grants: Iterable[tuple[str, int]] = ()) -> None:
+        """Permit the grants of this generation, and revoke the earlier ones, which a backup may not list.
+
+        A replaced `output_directory` never permits `revoked_grants`, which are pairs of node and epoch.
+        """
         require_mounted_directory(self._output_directory)
         generation = incarnation >> GENERATION_SHIFT
-        (self._directory / str(generation)).mkdir(parents=True, exist_ok=True)
+        if not (path := self._directory / str(generation)).exists():
+            (staging_path := self._directory / f".{os.urandom(8).hex()}").mkdir(parents=True)
+            for grant in revoked_grants:
+                (staging_path / self._get_path(*grant).name / "revoked").mkdir(parents=True)
+            staging_path.rename(path)
         for name in os.listdir(self._directory):
             if name.isdecimal() and int(name) < generation:
                 shutil.rmtree(self._directory / name)

@@ -1,6 +1,9 @@
 """The permits with which nodes extend their own leases, on a real file system."""
 
 import asyncio
+import shutil
+from functools import partial
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -10,6 +13,7 @@ from nodelease.agent.lease_permits import PermitChecker
 from nodelease.directory_markers import write_site_id
 from nodelease.lease_permits import LeasePermits
 from nodelease.pilot.driver import PilotDriver
+from nodelease.pilot.service import PilotService
 from nodelease.protocol.identifiers import GENERATION_SHIFT
 from tests.agent.harness import wait_until
 
@@ -48,6 +52,23 @@ def test_restore_ends_the_permits_of_all_earlier_grants(permits):
     permits.open_generation(RESTORED_EPOCH)
     assert not has_permit(permits, "a", 5)
     assert has_permit(permits, "a", RESTORED_EPOCH)
+
+
+def test_pilot_restores_its_permits_and_revocations_in_a_replaced_directory(permits, tmp_path, monkeypatch):
+    async def replace_directory():
+        assert await PilotService._revoke_permit(service, "a", 5)
+        shutil.rmtree(tmp_path / ".lease-permits-v1")
+        task = asyncio.create_task(PilotService._restore_permits(service, Mock(sessions=["a", "b"])))
+        await wait_until(lambda: has_permit(permits, "b", 5))
+        task.cancel()
+
+    monkeypatch.setattr("nodelease.pilot.service.PERMIT_RESTORATION_INTERVAL_S", 0.01)
+    service = Mock(_revoked_grants=set(), _incarnation=1, _config=Mock(output_directory=str(tmp_path)))
+    service.get_allocation = lambda: SimpleNamespace(queue_id="queue")
+    for name in ("_change_permits", "_open_permit_generation"):
+        setattr(service, name, partial(getattr(PilotService, name), service))
+    asyncio.run(replace_directory())
+    assert not has_permit(permits, "a", 5)
 
 
 def test_deleted_queue_has_no_permit(permits):

@@ -2,6 +2,8 @@
 
 import json
 import shutil
+import subprocess
+import sys
 
 import pytest
 
@@ -57,6 +59,26 @@ def test_directories_of_two_sites_are_refused(tmp_path, mark_directories):
     exit_code, text = mark_directories()
     assert exit_code == 2 and "different sites" in text
     assert "different sites" in check_archive(tmp_path).detail
+
+
+def test_another_sites_directory_is_refused(tmp_path, mark_directories):
+    site_id = json.loads(mark_directories()[1])["site_id"]
+    other_path = tmp_path / "other.toml"
+    text = (tmp_path / "site.toml").read_text()
+    other_path.write_text(text.replace('"output"', '"other"').replace('archive_directory = "archive"', ""))
+    (tmp_path / "other").mkdir()
+    assert run_command(["site", "mark-directories", "--config", str(other_path)]) == 0
+    (tmp_path / "other" / SITE_ID_NAME).replace(tmp_path / "output" / SITE_ID_NAME)
+    command = [sys.executable, "-m", "nodelease", "agent", "run", "--config", tmp_path / "site.toml"]
+    result = subprocess.run([*command, "--name=a", f"--run-directory={tmp_path}/run"], capture_output=True)
+    assert result.returncode == 2 and b"belongs to another site" in result.stderr
+    assert "belongs to another site" in mark_directories()[1]
+    with pytest.raises(OSError, match="belongs to another site"):
+        write_archive_file(tmp_path / "output", "segment", b"tasks")
+    for name in ("output", "archive"):
+        (tmp_path / name / SITE_ID_NAME).unlink()
+    assert mark_directories()[0] == 0
+    assert (tmp_path / "output" / SITE_ID_NAME).read_text() == f"{site_id}\n"
 
 
 @pytest.mark.parametrize("entry", ["", "lost+found", ".schedulers/scheduler1"])

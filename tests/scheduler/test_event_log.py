@@ -307,9 +307,13 @@ def test_restore_repeats_no_sequence_number_and_hides_no_event_of_a_newer_backup
     assert [event.sequence for event in newest_events] == list_sequences(cluster)
 
 
-def test_period_that_a_restore_has_lost_has_no_owner_and_no_usage(monkeypatch):
+@pytest.mark.parametrize("has_open_notice", [False, True])
+def test_period_that_a_restore_has_lost_has_no_owner_and_no_usage(monkeypatch, has_open_notice):
     cluster = LoggedCluster(monkeypatch, None)
-    cluster.start_pilot("tomo", 1)
+    pilot = cluster.start_pilot("tomo", 1, notice_s=900 * has_open_notice)
+    if has_open_notice:
+        cluster.agents["n00"].has_unkillable_process = True
+        stop_pilot(cluster.scheduler.ledger, pilot, "test")
     cluster.advance_time(50)
     backup, backup_time_s = dict(cluster.store), cluster.now_s
     cluster.advance_time(500)

@@ -37,6 +37,7 @@ from nodelease.agent.spool import Spool
 from nodelease.agent.succession import kill_predecessor_processes, lock_run_directory
 from nodelease.config import SiteConfig
 from nodelease.daemon import run_daemon
+from nodelease.directory_markers import expect_site_id
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.identifiers import split_address, validate_name
 from nodelease.protocol.limits import validate_labels
@@ -114,6 +115,8 @@ def run_agent(config: SiteConfig, options: AgentOptions, config_path: Path | Non
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # An inherited SIG_IGN would let children's pids be reused.
     gc.freeze()  # A full collection would copy the modules' pages, which the keeper and the supervisor share.
     linux.limit_malloc_arenas()
+    if config_path is not None:
+        expect_site_id(config, config_path)
     require_writable_directory(config.output_directory)
 
     def serve_node(sentinel: Sentinel | None) -> None:

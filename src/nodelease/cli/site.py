@@ -12,7 +12,7 @@ from nodelease.cli.connection import open_client
 from nodelease.cli.display import format_time
 from nodelease.config import load_site_config
 from nodelease.deployment.authorities import DaemonKind, RotationStage, SiteDirectory, create_site
-from nodelease.directory_markers import list_shared_directories, write_site_id
+from nodelease.directory_markers import list_shared_directories, mark_site
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.host_lists import expand_host_list, format_host_list
 from nodelease.transport.reload_socket import request_reload
@@ -38,11 +38,13 @@ def initialize_site(config_path: SiteConfigOption, directory: DirectoryOption) -
 def mark_directories(config_path: SiteConfigOption) -> None:
     """Write the site's id into output_directory and archive_directory, which must be mounted here.
 
-    Daemons and restores use only a directory that has it. A repeated call keeps the id.
+    The configuration gets it too, and daemons use only a directory that has it. A repeated call keeps the id.
     """
-    directories = list_shared_directories(load_site_config(config_path))
-    site_id = write_site_id(directories)
-    print_result({"site_id": site_id}, f"Site {site_id} is marked in {' and '.join(map(str, directories))}.")
+    site_id, has_changed = mark_site(config := load_site_config(config_path), config_path)
+    text = f"Site {site_id} is marked in {' and '.join(map(str, list_shared_directories(config)))}."
+    if has_changed:
+        text += f" {config_path} now has that id; copy it to every machine."
+    print_result({"site_id": site_id}, text)
 
 
 @app.command("enrol")

@@ -49,6 +49,7 @@ def run_bridge_daemon(
     from nodelease import Client
     from nodelease.config import load_site_config
     from nodelease.daemon import configure_logging
+    from nodelease.directory_markers import expect_site_id
     from nodelease.integrations.slurm.commands import SlurmSystem
     from nodelease.integrations.slurm.service import run_bridge
 
@@ -58,6 +59,7 @@ def run_bridge_daemon(
             f"--config={config_path} has no [pool] table; add `partition` and `max_nodes`"
         )
     configure_logging()
+    expect_site_id(config, config_path)
     system = SlurmSystem(config.pool, config_path, Path(config.output_directory))
     system.prepare_submissions()
     with Client(client_config_path) as client:

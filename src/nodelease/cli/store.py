@@ -8,6 +8,7 @@ import typer
 
 from nodelease.cli.common import SiteConfigOption, print_fields, print_result, print_table
 from nodelease.config import load_site_config
+from nodelease.directory_markers import expect_site_id
 from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.store.backup import Backup, create_site_backup, restore_backup
 from nodelease.store.client import StoreClient
@@ -56,7 +57,7 @@ def back_up_store(
     config_path: SiteConfigOption,
 ) -> None:
     """Write a consistent snapshot of the running store, and copy archive_directory to FILE.archive."""
-    config = load_site_config(config_path)
+    expect_site_id(config := load_site_config(config_path), config_path)
 
     async def write_backup() -> Backup:
         async with StoreClient(config, find_certificate_name(config)) as client:
@@ -79,7 +80,7 @@ def restore_store(
     """Create a member's data from a backup, as a new generation. Run it for every member."""
     from nodelease.pilot.log.queue_log import list_archived_files  # `store run` does not need it.
 
-    config = load_site_config(config_path)
+    expect_site_id(config := load_site_config(config_path), config_path)
     asyncio.run(
         restore_backup(config, name, source, data_directory, generation, list_queue_files=list_archived_files)
     )

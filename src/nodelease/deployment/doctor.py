@@ -39,6 +39,7 @@ from nodelease.protocol.errors import NodeleaseError
 from nodelease.protocol.identifiers import split_address
 from nodelease.store.binary import find_restore_program
 from nodelease.store.credentials import find_certificate_name, find_credentials
+from nodelease.store.disk_metrics import MAX_SYNC_S, measure_sync_times
 from nodelease.store.status import get_store_status
 from nodelease.store.versions import find_version_defect, is_outdated
 from nodelease.transport.tls import Identity
@@ -235,6 +236,14 @@ def _check_restore_program() -> Finding:
         return Finding("restore program", "warning", f"`store restore` would fail: {error}")
 
 
+def _check_store_disks(config: SiteConfig) -> Iterator[Finding]:
+    for name, sync_s in sorted(
+        asyncio.run(measure_sync_times(config, find_certificate_name(config))).items()
+    ):
+        detail = f"a sync takes {1000 * sync_s:.1f} ms, and the store needs at most {1000 * MAX_SYNC_S:g} ms"
+        yield Finding(f"disk of {name}", "warning" if sync_s > MAX_SYNC_S else "ok", detail)
+
+
 def _check_store(config: SiteConfig) -> Iterator[Finding]:
     try:
         status = asyncio.run(get_store_status(config, find_certificate_name(config), compares_hashes=True))
@@ -243,6 +252,8 @@ def _check_store(config: SiteConfig) -> Iterator[Finding]:
         return
     if not status.has_quorum:
         yield Finding("store", "error", "no quorum")
+    else:
+        yield from _check_store_disks(config)
     for settings, member in zip(config.store, status.members, strict=True):
         check = f"store {member.name}"
         detail = ", ".join([member.state, f"etcd {member.version or 'version unknown'}", *member.errors])

@@ -55,6 +55,7 @@ REVOCATION_INTERVAL_S = 10.0
 RECOVERY_ERROR_DURATION_S = 2.0  # A process that cannot recover its queue answers with the cause, then exits.
 # After a longer `_advance`, as with thousands of shapes, calls and commits get as much time before the next.
 LONG_ADVANCE_S = 0.05
+PERMIT_RESTORATION_INTERVAL_S = 10.0
 
 _logger = logging.getLogger(__name__)
 
@@ -83,6 +84,7 @@ class PilotService(PilotDriver):
         )
         self._next_advance_s = 0.0
         self._call_count = 0
+        self._revoked_grants: set[tuple[str, int]] = set()  # (node, epoch)
         self._permit_error = ""  # The latest, which is logged once.
         self._called_at_s = read_clock_s()
         self._output_request_ids = itertools.count()
@@ -189,10 +191,19 @@ class PilotService(PilotDriver):
             self._agents.connect(effect.node, effect.address, is_stalled=effect.is_stalled)
 
     async def _open_permit_generation(self) -> bool:
-        return await self._change_permits(lambda permits: permits.open_generation(self._incarnation))
+        grants = list(self._revoked_grants)
+        return await self._change_permits(lambda permits: permits.open_generation(self._incarnation, grants))
 
     async def _revoke_permit(self, node: str, epoch: int) -> bool:
+        self._revoked_grants.add((node, epoch))
         return await self._change_permits(lambda permits: permits.revoke_permit(node, epoch))
+
+    async def _restore_permits(self, queue: TaskQueue) -> None:
+        """An administrator may replace `output_directory` by an empty one."""
+        while True:
+            await asyncio.sleep(PERMIT_RESTORATION_INTERVAL_S)
+            if (dispatcher := self.core.dispatcher) and dispatcher.uses_permits and queue.sessions:
+                await self._open_permit_generation()
 
     async def _change_permits(self, change: Callable[[LeasePermits], None]) -> bool:
         permits = LeasePermits(self._config.output_directory, self.get_allocation().queue_id)
@@ -303,6 +314,7 @@ class PilotService(PilotDriver):
         )
         await self.reservations.delete_former_reservations()
         self._start_task(self._monitor_store_usage(log))
+        self._start_task(self._restore_permits(queue))
         self._start_task(self._close_audit_entries(queue))
         self._start_task(publisher.run_publications(self.wait_for_commit))
         _logger.info("serving the queue", extra={"incarnation": self._incarnation, "tasks": queue.counts})

@@ -8,6 +8,7 @@ from pathlib import Path
 from nodelease.api.authentication import Authenticator
 from nodelease.config import SchedulerReplica, SiteConfig
 from nodelease.daemon import run_daemon
+from nodelease.directory_markers import expect_site_id
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.scheduler.api.dispatcher import Dispatcher
 from nodelease.scheduler.api.frontend_pool import FrontendPool
@@ -32,6 +33,7 @@ def run_scheduler(config: SiteConfig, name: str, config_path: Path) -> None:
     replicas = {replica.name: replica for replica in config.scheduler}
     if name not in replicas:
         raise InvalidInputError(f"{name=} is not among the configured schedulers, {list(replicas)}")
+    expect_site_id(config, config_path)
     run_daemon(lambda: _serve_replica(config, replicas[name], config_path))
 
 

@@ -5,8 +5,9 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 
-from nodelease.directory_markers import SITE_ID_NAME
+from nodelease.directory_markers import SITE_ID_NAME, find_site_mismatch
 from nodelease.protocol.errors import InvalidInputError
 
 _TIMEOUT_S = 2.0
@@ -75,6 +76,8 @@ def start_thread(function: Callable[[], None]) -> threading.Thread:
 def _find_error(path: str) -> str:
     try:
         os.stat(os.path.join(path, SITE_ID_NAME))
+        if mismatch := find_site_mismatch(Path(path)):
+            return mismatch
         if os.statvfs(path).f_flag & os.ST_RDONLY:
             return " is read-only; mount it read-write"
     except (FileNotFoundError, NotADirectoryError):

@@ -21,6 +21,7 @@ from nodelease.agent.deadlines import HOLDER_EXIT_TIMEOUT_S
 from nodelease.agent.main import AgentOptions, run_agent
 from nodelease.agent.site.holder_exit import HolderOptions
 from nodelease.config import load_site_config
+from nodelease.directory_markers import expect_site_id
 from nodelease.integrations.slurm.allocation import JOB_STATE_COMMAND, SlurmAllocation
 from nodelease.integrations.slurm.batch_system import PARENT_PID_VARIABLE
 from nodelease.integrations.slurm.command_line import parse_records, show_records
@@ -77,7 +78,7 @@ def _read_node_type(name: str, allocation: SlurmAllocation, timeout_s: float) ->
 
 
 def run_holder(config_path: Path, kind: str, grace_s: float | None) -> int:
-    config = load_site_config(config_path)
+    expect_site_id(config := load_site_config(config_path), config_path)
     if (pool := config.pool) is None:
         raise InvalidInputError(f"{config_path} has no [pool] table on this node")
     started_at_s, allocation, timeout_s = read_clock_s(), SlurmAllocation(), config.timeouts.outage_limit_s

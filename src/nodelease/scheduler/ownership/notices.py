@@ -20,9 +20,14 @@ def open_notice(ledger: Ledger, node: Node) -> None:
 
 
 def recover_notices(ledger: Ledger) -> None:
+    """A notice of a restored backup ends at the backup's time, the last at which it was observed."""
     for node in ledger.iterate_unowned_nodes():
         if node.has_open_notice:
             open_notice(ledger, node)
+    restored_nodes = [n for n in ledger.notice_proof_times_s if n.state.epoch < ledger.generation_base]
+    if restored_nodes:
+        ledger.notice_proof_times_s.update(dict.fromkeys(restored_nodes, ledger.leaderless_period_s[0]))
+        record_notice_ends(ledger)
 
 
 def apply_notice_proof(ledger: Ledger, node: Node) -> None:

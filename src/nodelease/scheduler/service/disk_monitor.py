@@ -3,24 +3,20 @@
 import asyncio
 import logging
 import math
-import re
-import ssl
 from collections.abc import Callable
 
-import aiohttp
 import grpc
 from aetcd import rpc
 
-from nodelease.config import SiteConfig, StoreMember
+from nodelease.config import SiteConfig
 from nodelease.protocol.clock import read_clock_s
 from nodelease.scheduler.leadership.disks import MIN_SLOW_SYNC_S, DiskComparison, SyncTotals
 from nodelease.store.client import StoreClient
-from nodelease.store.credentials import find_credentials
+from nodelease.store.disk_metrics import create_metrics_session, fetch_sync_totals
 
 SAMPLE_INTERVAL_S = 0.5  # While commits are slow.
 IDLE_SAMPLE_INTERVAL_S = 5.0
 CALL_TIMEOUT_S = 3.0
-_TOTAL_PATTERN = re.compile(rb"\netcd_disk_wal_fsync_duration_seconds_(?:sum|count) (\S+)")  # In this order.
 
 _logger = logging.getLogger(__name__)
 
@@ -32,16 +28,9 @@ class DiskMonitor:
 
     async def run(self, is_leader: Callable[[], bool], get_commit_s: Callable[[], float]) -> None:
         """Only the leader samples. `get_commit_s` returns the duration of its latest commit."""
-        if len(members := self._config.store) == 1:
+        if len(self._config.store) == 1:
             return
-        credentials = find_credentials(self._config, self._name)
-        context = ssl.create_default_context(cafile=credentials.authority_path)
-        context.load_cert_chain(credentials.certificate_path)
-        async with aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context),
-            headers={"Accept-Encoding": "identity"},
-            timeout=aiohttp.ClientTimeout(CALL_TIMEOUT_S),
-        ) as session:
+        async with create_metrics_session(self._config, self._name) as session:
             sampled_at_s = -math.inf
             while True:
                 await asyncio.sleep(SAMPLE_INTERVAL_S)
@@ -51,9 +40,8 @@ class DiskMonitor:
                         self.comparison.record_totals({})
                 elif is_due or get_commit_s() > MIN_SLOW_SYNC_S:
                     sampled_at_s = read_clock_s()
-                    totals = await asyncio.gather(*(_fetch_totals(session, m) for m in members))
-                    pairs = zip(members, totals, strict=True)
-                    self.comparison.record_totals({member.name: each for member, each in pairs if each})
+                    totals = await fetch_sync_totals(session, self._config)
+                    self.comparison.record_totals({name: SyncTotals(*each) for name, each in totals.items()})
                     if self.comparison.list_slow_members():
                         await self._move_leadership()
 
@@ -79,12 +67,3 @@ class DiskMonitor:
             await channels[leader].maintenance.MoveLeader(request, timeout=CALL_TIMEOUT_S)  # Only it accepts.
         except grpc.RpcError as error:
             _logger.warning("cannot move Raft's leadership to %s: %s", successor, error.details())
-
-
-async def _fetch_totals(session: aiohttp.ClientSession, member: StoreMember) -> SyncTotals | None:
-    try:
-        async with session.get(f"https://{member.address}/metrics") as response:
-            duration_s, sync_count = map(float, _TOTAL_PATTERN.findall(await response.read()))
-    except (aiohttp.ClientError, TimeoutError, ValueError):
-        return None
-    return SyncTotals(duration_s, sync_count)
