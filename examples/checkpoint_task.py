@@ -23,7 +23,8 @@ def main() -> None:
     parser.add_argument("--write-time", type=float, default=0.0, help="seconds that a checkpoint takes")
     parser.add_argument("--interval", type=int, default=3000, help="steps between two checkpoints")
     options = parser.parse_args()
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])  # It is taken between two steps.
+    signals: list[int] = []  # The handler only records the signal, which is acted on between two steps.
+    signal.signal(signal.SIGUSR1, lambda signal_number, _: signals.append(signal_number))
 
     # All attempts of a task share this name, and never run at once. All nodes must share the directory.
     # Task ids repeat after `pilot delete`, so the name also has every input that the result depends on.
@@ -34,7 +35,7 @@ def main() -> None:
     for step in range(first_step, options.steps):
         time.sleep(STEP_S)
         total += step
-        is_signalled = signal.SIGUSR1 in signal.sigpending()
+        is_signalled = bool(signals)
         if is_signalled or (step + 1) % options.interval == 0:
             time.sleep(options.write_time)
             partial_path = path.with_suffix(".partial")  # SIGKILL may come first, so replace it atomically.

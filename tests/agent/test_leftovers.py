@@ -1,14 +1,18 @@
 """The processes that a command leaves when its main process exits, on a real agent."""
 
 import asyncio
+import os
+import subprocess
 import sys
 
 import pytest
 
-from nodelease.launch.leftovers import KILLED_READER_ERROR
-from nodelease.protocol.attempts import AttemptId, AttemptsEnded, Cancel, Output, Rejected
-from nodelease.protocol.node import NodeReport
-from tests.agent.harness import open_patched_site
+from nodelease.launch.leftovers import KILLED_READER_ERROR, LeftoverWait, Orphan
+from nodelease.protocol.attempts import AttemptId, Cancel, Output, Rejected
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.message import Command
+from nodelease.protocol.node import Grant, NodeReport, RankCommand
+from tests.agent.harness import CURRENT_USER, open_patched_site
 from tests.agent.test_containment import DAEMON, WAIT_FOR, is_alive
 from tests.agent.test_notice import STALLED_NOTICE_SCRIPT
 from tests.agent.test_rank_exits import grant_command
@@ -31,6 +35,15 @@ def list_or_fail(proc_pid):
         raise errors.pop()
     return list_pipe_ends(proc_pid)
 leftovers.list_pipe_ends = list_or_fail
+"""
+# The file `waiting` shows that a wait has examined its processes.
+REPORT_WAIT_SCRIPT = """
+import pathlib, sys
+check_orphans = leftovers.LeftoverWait.check_orphans
+def check_and_report(self, orphans):
+    check_orphans(self, orphans)
+    pathlib.Path(sys.argv[1], "work/waiting").touch()
+leftovers.LeftoverWait.check_orphans = check_and_report
 """
 FUNCTIONS = """
 await_reaping() { while kill -0 $$ 2>/dev/null; do sleep 0.01; done; sleep 0.1; }
@@ -203,11 +216,11 @@ def test_nested_readers_finish_although_a_daemon_holds_their_pipe():
     ],
     ids=["monitor", "reader", "reader_that_closes_its_input"],
 )
-def test_kill_during_the_wait_counts_only_if_it_ends_a_reader(is_cancelled, script, has_reader):
+def test_kill_during_the_wait_leaves_no_success(is_cancelled, script, has_reader):
     async def run_task():
-        async with open_patched_site(NO_TIMEOUT) as site:
+        async with open_patched_site(NO_TIMEOUT + REPORT_WAIT_SCRIPT) as site:
             launch_script(pilot := await site.grant_to_pilot(1), 1, script)
-            await pilot.receive(AttemptsEnded, unsaved_attempts=[(1, AttemptId(1, 1))])
+            await site.wait_for_files("waiting")
             if "closed" in script:
                 (site.work_directory / "close").touch()
                 await site.wait_for_files("closed")
@@ -218,12 +231,50 @@ def test_kill_during_the_wait_counts_only_if_it_ends_a_reader(is_cancelled, scri
             return await pilot.receive_outcome(1)
 
     outcome = asyncio.run(run_task())
-    expected_kind = "exited" if not has_reader else "cancelled" if is_cancelled else "reclaimed"
+    expected_kind = "cancelled" if is_cancelled else "reclaimed"
     assert (outcome.kind, outcome.output_error) == (expected_kind, KILLED_READER_ERROR if has_reader else "")
     assert has_reader or (outcome.exit_code, outcome.kill_reason) == (0, f"{KILL_REASON}'sleep'")
 
 
-def test_leftovers_hold_no_slot_and_outlive_the_time_limit():
+def test_kill_during_the_wait_keeps_a_failure():
+    argv = ("sh", "-c", "sleep 600 & exit 3")
+    outcome = reclaim_task(NO_TIMEOUT + REPORT_WAIT_SCRIPT, argv, "waiting")
+    assert (outcome.kind, outcome.exit_code) == ("exited", 3)
+
+
+@pytest.mark.parametrize("script", ["sleep 600 & await_sleep", ENDLESS_READER], ids=["monitor", "reader"])
+def test_walltime_during_the_wait_interrupts_the_run(script):
+    async def run_command():
+        async with open_patched_site(NO_CLOSE_TIMEOUT_SCRIPT + NO_TIMEOUT + REPORT_WAIT_SCRIPT) as site:
+            (site.work_directory / "script").write_text(FUNCTIONS + script)
+            command = Command(("bash", "script"), str(site.work_directory))
+            rank = RankCommand(command, read_clock_s() + 60, str(site.directory / "output/runs/job/0.log"))
+            site.send_grant(1, queue_id="", rank_command=rank, exact_signal_target="auto")
+            await site.wait_for_files("waiting")
+            terms = (site.hello.boot_id, "job:j", CURRENT_USER, read_clock_s() + 3)
+            site.scheduler.send(Grant(1, 2, *terms, replaces_end=True))
+            return await site.scheduler.receive(NodeReport, exit_code=0)
+
+    report = asyncio.run(run_command())
+    assert report.is_interrupted and report.kill_reason.startswith(KILL_REASON)
+
+
+def test_close_lists_no_orphans_for_a_wait_whose_processes_are_known():
+    """One listing for each attempt would be quadratic."""
+    prologue = """
+from nodelease.agent.supervisor.reaper import Reaper
+cut_wait_short = Reaper._cut_wait_short
+def cut_without_listing(self, *arguments):
+    self._group_orphans = None
+    cut_wait_short(self, *arguments)
+    del self._group_orphans
+Reaper._cut_wait_short = cut_without_listing
+"""
+    outcome = reclaim_task(NO_TIMEOUT + REPORT_WAIT_SCRIPT + prologue, ("sh", "-c", "sleep 600 &"), "waiting")
+    assert (outcome.kind, outcome.exit_code) == ("reclaimed", 0)
+
+
+def test_leftovers_outlive_the_time_limit():
     """Task 2 ends at a later time limit than that of task 1, whose main process has exited."""
     # The limits expire in this order when task 2 has started, however slow the host is.
     prologue = """
@@ -234,12 +285,12 @@ Attempt.time_out_at_s = property(lambda self: 0.0 if path.exists() else self.sta
 """
 
     async def run_tasks():
-        async with open_patched_site(NO_TIMEOUT + prologue) as site:
+        async with open_patched_site(NO_TIMEOUT + REPORT_WAIT_SCRIPT + prologue) as site:
             pilot = await site.grant_to_pilot(1)
             script = "exec > >(await_file finish; cat); echo result"
-            launch_script(pilot, 1, script, slots=8, time_limit_s=600)
-            await pilot.receive(AttemptsEnded, unsaved_attempts=[(1, AttemptId(1, 1))])
-            launch_script(pilot, 2, ": >started; sleep 600", slots=7)
+            launch_script(pilot, 1, script, time_limit_s=600)
+            await site.wait_for_files("waiting")
+            launch_script(pilot, 2, ": >started; sleep 600")
             await site.wait_for_files("started")
             launch_script(pilot, 3, "sleep 600", time_limit_s=0.01)  # It makes the init apply the limits.
             assert (await pilot.receive_outcome(2)).kind == "timed_out"
@@ -250,16 +301,19 @@ Attempt.time_out_at_s = property(lambda self: 0.0 if path.exists() else self.sta
     asyncio.run(run_tasks())
 
 
-def test_leftovers_keep_their_gpus():
+@pytest.mark.parametrize("resources", [{"slots": 8}, {"gpus": 2}], ids=["slots", "gpus"])
+def test_leftovers_keep_their_resources(resources):
     async def run_tasks():
-        async with open_patched_site(NO_TIMEOUT) as site:
+        async with open_patched_site(NO_TIMEOUT + REPORT_WAIT_SCRIPT) as site:
             pilot = await site.grant_to_pilot(1)
-            launch_script(pilot, 1, "(await_reaping; : >reaped; sleep 600) &", gpus=2)
-            await site.wait_for_files("reaped")
-            launch_script(pilot, 2, "sleep 600 &")
-            assert (await pilot.receive(AttemptsEnded)).unsaved_attempts == [(1, AttemptId(2, 1))]
-            launch_script(pilot, 3, "true", gpus=1)
+            launch_script(pilot, 1, "(await_reaping; : >reaped; await_file finish) &", **resources)
+            await site.wait_for_files("waiting", "reaped")
+            launch_script(pilot, 2, "true", **resources)
             await pilot.receive(Rejected, reason="resources")
+            (site.work_directory / "finish").touch()
+            await pilot.receive_outcome(1)
+            launch_script(pilot, 3, "true", **resources)
+            assert (await pilot.receive_outcome(3)).exit_code == 0
 
     asyncio.run(run_tasks())
 
@@ -291,9 +345,29 @@ def test_leftover_that_can_never_be_inspected_is_no_success():
     assert outcome.kill_reason.endswith("without an inspection: table overflow")
 
 
-def test_revoke_does_not_repeat_a_task_whose_orphan_is_exiting():
-    outcome = reclaim_task("", (sys.executable, "-c", EXITING_ORPHAN_PROGRAM), "reaped")
-    assert (outcome.kind, outcome.exit_code) == ("exited", 0)
+def test_reader_that_denies_its_inspection_is_no_success():
+    prologue = """
+def deny_inspection(proc_pid):
+    raise PermissionError
+leftovers.list_pipe_ends = deny_inspection
+"""
+    assert run_script(BOTH_TIMEOUTS + prologue, ENDLESS_READER)[0].exit_code == 74
+
+
+def test_revoke_repeats_a_task_whose_orphan_has_outlived_its_first_thread():
+    outcome = reclaim_task(NO_TIMEOUT, (sys.executable, "-c", EXITING_ORPHAN_PROGRAM), "reaped")
+    assert (outcome.kind, outcome.exit_code) == ("reclaimed", 0)
+
+
+def test_orphan_that_is_exiting_does_not_cut_the_wait_short():
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, process_group=0) as process:
+        with open("/proc/thread-self/children") as file:
+            orphans = {Orphan(process.pid, int(file.read().split()[-1]))}
+        (running := LeftoverWait(process.pid)).cut_short(orphans)
+        process.stdin.close()
+        os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
+        (exiting := LeftoverWait(process.pid)).cut_short(orphans)
+    assert (running.is_cut_short, exiting.is_cut_short) == (True, False)
 
 
 def test_exit_just_before_the_kill_is_no_success_if_a_reader_is_killed():

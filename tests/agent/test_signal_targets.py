@@ -3,14 +3,18 @@
 import asyncio
 import contextlib
 import gzip
+import os
 import signal
+import subprocess
 import sys
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 
 from nodelease.agent.containment.process_table import Process
 from nodelease.agent.supervisor import recipients
+from nodelease.launch import descriptors
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import Grant, NodeReport, RankCommand, Revoke
@@ -39,6 +43,8 @@ def write_checkpoint(*_):
     helper.communicate(b"state") if helper else print("state", end="")
     sys.exit()
 signal.signal(SIGNAL, write_checkpoint)
+if os.getenv("CATCHES_XCPU"):
+    signal.signal(signal.SIGXCPU, write_checkpoint)
 report_ready()
 while True:
     time.sleep(0.01)
@@ -132,6 +138,20 @@ CHECKPOINT_CASES = {  # Test ID: (script, signal_number, signal_target)
         "auto",
     ),
     "pipe_to_tee": ("$PYTHON save | tee checkpoint", TERM, "auto"),
+    "handler_of_sigxcpu": ("CATCHES_XCPU=1 $PYTHON save | tee checkpoint", USR1, "auto"),
+    "filter_on_a_named_pipe": (
+        "mkfifo p; cat <p >checkpoint & exec 3>p; until grep -q '(cat) S' /proc/$!/stat; do :; done; "
+        "trap 'await_file signalled; printf state >&3; exit' TERM; block 3>&- & wait",
+        TERM,
+        "auto",
+    ),
+    "reader_that_commits": ("trap : EXIT; exec > >(cat >part && mv part checkpoint); run save", TERM, "auto"),
+    "exit_trap_with_a_reader_in_a_subshell": (
+        "exec > >(cat >checkpoint; true); trap : EXIT; trap 'await_file signalled; printf state; exit' TERM; "
+        "await_file checkpoint; block",
+        TERM,
+        "auto",
+    ),
     "exec_tee": ("exec > >(tee checkpoint); run save; true", TERM, "auto"),
     "pipe_to_gzip": ("$PYTHON save | gzip | gzip -d >checkpoint", TERM, "auto"),
     "pipe_to_xz": ("$PYTHON save | xz | cat | xz -d >checkpoint", USR1, "auto"),
@@ -281,6 +301,11 @@ def test_reader_without_a_handler_does_not_finish_on_a_truncated_input(script):
     assert run_reclaimed_script(script, TERM, "auto", "count.txt")[1] is None
 
 
+def test_reader_does_not_commit_the_output_of_a_shell_that_dies_after_its_exit_trap():
+    script = "trap : EXIT; exec > >(cat >out && : >marker); echo row; await_file out; block"
+    assert run_reclaimed_script(script, TERM, "auto", "marker")[1] is None
+
+
 @pytest.mark.parametrize(
     ("script", "target"),
     [
@@ -327,6 +352,22 @@ leftovers.GROUP_TIMEOUT_S = 0.1
     assert "'bash'" in report.kill_reason
 
 
+def test_rank_reports_the_exit_of_its_main_process_and_its_warning_is_cancelled():
+    async def run_command():
+        async with open_script_site("sleep 600 &", USR1) as site:
+            command = Command(("bash", "script"), str(site.work_directory))
+            rank = RankCommand(command, read_clock_s() + 60, str(site.directory / "output/runs/job/0.log"))
+            site.send_grant(1, queue_id="", rank_command=rank, notice_s=60)
+            await site.scheduler.receive(NodeReport, has_only_leftovers=True)
+            terms = (site.hello.boot_id, "job:j", CURRENT_USER, read_clock_s() + 3)
+            site.scheduler.send(Grant(1, 2, *terms, rank_command=rank, replaces_end=True))
+            while not (await site.scheduler.receive(NodeReport)).end_reason:
+                pass
+            assert read_file(site, "signalled") is None
+
+    asyncio.run(run_command())
+
+
 def test_restarted_agent_reports_the_interruption():
     async def run_command():
         script = "trap : USR1; block; await_file finish; true"
@@ -365,8 +406,21 @@ def test_extension_does_not_end_the_wait_for_a_checkpoint():
 
 def test_selection_reads_the_descriptors_of_each_process_once(monkeypatch):
     processes = [Process(pid, pid, 2**23) for pid in range(2**23, 2**23 + 768)]
-    ends = [Mock(is_readable=True, descriptor=0, is_named=False)]
-    monkeypatch.setattr(recipients, "_read_handled_mask", lambda process, _: process.pid % 2 << TERM - 1)
-    monkeypatch.setattr(recipients, "list_pipe_ends", list_pipe_ends := Mock(return_value=ends))
-    selection = recipients.select_recipients("auto", TERM, 2**23, processes, is_main_ours=False)
-    assert selection.recipients == processes and 0 < list_pipe_ends.call_count <= len(processes)
+    details = [recipients._Details("", mask, {0: "pipe:[1]"}) for mask in (0, 1 << TERM - 1)]
+    end = descriptors.PipeEnd(0, "pipe:[1]", is_readable=True, is_writable=False)
+    monkeypatch.setattr(recipients, "_read_details", lambda process, *_: details[process.pid % 2])
+    monkeypatch.setattr(recipients, "read_pipe_end", read_pipe_end := Mock(return_value=end))
+    selection = recipients.select_recipients("auto", TERM, 2**23, processes, 16, is_main_ours=False)
+    assert selection.recipients == processes and 0 < read_pipe_end.call_count <= len(processes)
+
+
+@pytest.mark.parametrize("file_count", [200, 600])
+def test_selection_reads_a_bounded_number_of_descriptors(monkeypatch, file_count):
+    monkeypatch.setattr(descriptors, "read_proc_link", read_link := Mock(wraps=descriptors.read_proc_link))
+    limit = recipients.compute_descriptor_limit(notice_s=2.0, process_count=512)
+    with contextlib.ExitStack() as stack:
+        numbers = [stack.enter_context(open(os.devnull)).fileno() for _ in range(file_count)]
+        child = stack.enter_context(subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=numbers))
+        process = Process(child.pid, int(Path("/proc/thread-self/children").read_text().split()[-1]), 1)
+        recipients.select_recipients("auto", TERM, 1, [process], limit, is_main_ours=False)
+    assert 0 < read_link.call_count <= limit < 32

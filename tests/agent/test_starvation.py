@@ -25,6 +25,8 @@ import hashlib, os, pathlib, threading, time
 os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
 status_path = pathlib.Path("/proc/self/status").resolve()
 if not os.fork():
+    if not os.getenv("KEEPS_GROUP"):
+        os.setpgid(0, 0)
     while "zombie" not in status_path.read_text():
         pass
     pathlib.Path("exiting").touch()
@@ -133,14 +135,18 @@ def test_task_that_has_called_exit_before_the_notice_has_exited():
 
 
 @pytest.mark.parametrize(
-    ("redirection", "expected_kind", "expected_error"),
-    [("", "exited", ""), ("> >(cat; exec sleep 600)", "reclaimed", KILLED_READER_ERROR)],
-    ids=["no_filter", "filter"],
+    ("script", "expected_kind", "expected_error"),
+    [
+        ('exec "$@"', "exited", ""),
+        ('KEEPS_GROUP=1 exec "$@"', "reclaimed", ""),
+        ('exec "$@" > >(cat; exec sleep 600)', "reclaimed", KILLED_READER_ERROR),
+    ],
+    ids=["daemon", "group_member", "filter"],
 )
-def test_kill_after_the_call_of_exit_counts_only_if_it_ends_a_filter(
-    redirection, expected_kind, expected_error
+def test_kill_after_the_call_of_exit_counts_only_if_it_ends_an_awaited_process(
+    script, expected_kind, expected_error
 ):
-    argv = ("bash", "-c", f'exec "$@" {redirection}', "-", sys.executable, "-c", SLOW_EXIT_PROGRAM)
+    argv = ("bash", "-c", script, "-", sys.executable, "-c", SLOW_EXIT_PROGRAM)
     outcome = reclaim_task(NO_CLOSE_TIMEOUT_SCRIPT, argv, "exiting")
     error = outcome.stdout.error if outcome.stdout else ""
     assert (outcome.kind, outcome.exit_code, error) == (expected_kind, 0, expected_error)

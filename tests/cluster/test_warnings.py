@@ -35,7 +35,7 @@ pathlib.Path(f"{name}.ready").touch()
 while not signals:
     time.sleep(0.02)
 time.sleep(0.3)
-pathlib.Path(f"{name}.saved").touch()
+pathlib.Path(f"{name}.saved").write_text(str(len(signals)))
 """
 SAVE = (sys.executable, "-c", SAVING_PROGRAM)
 WRAPPER = ("bash", "-c", 'trap : USR1; "$@"; true', "-")
@@ -96,6 +96,8 @@ def test_warned_run_succeeds_only_if_its_main_processes_were_the_recipients(
     job = client.wait_for_job(job.id, timeout_s=TIMEOUT_S)
     assert (job.state, job.ranks[0].exit_code) == (expected_state, 0), client.read_job_logs(job.id)
     assert count_files("*.saved") == process_count
+    if argv[0] != OPEN_MPI.launcher:  # It forwards the signal too.
+        assert {path.read_text() for path in Path().glob("*.saved")} == {"1"}
 
 
 def test_every_interface_shows_an_interrupted_run(client):
@@ -124,16 +126,10 @@ def test_worker_finishes_its_child_at_a_notice(client):
     assert Path("exit_code").read_text() == "0\n"
 
 
-def test_next_tasks_run_while_leftovers_finish_their_results(client):
-    """The node has 2 slots, and no filter ends before all 5 tasks have started."""
-    script = (
-        "exec > >(until [ -e finish ]; do sleep 0.02; done; cat >$NODELEASE_RESULT_DIRECTORY/out); "
-        "echo result; : >$NODELEASE_TASK_ID.started"
-    )
+def test_result_has_the_files_of_leftovers(client):
+    script = "exec > >(sleep 0.2; cat >$NODELEASE_RESULT_DIRECTORY/out); echo result"
     client.start_pilot("tomo", 1)
     client.submit_tasks("tomo", [["bash", "-c", script]] * 5, result_directory="results")
-    wait_until(lambda: count_files("*.started") == 5, TIMEOUT_S, "every task started")
-    Path("finish").touch()
     assert client.wait_for_tasks("tomo", timeout_s=TIMEOUT_S).counts["succeeded"] == 5
     assert [Path(f"results/{index}/out").read_text() for index in range(1, 6)] == ["result\n"] * 5
     client.stop_pilot("tomo")

@@ -1,5 +1,7 @@
+import os
 import re
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
@@ -31,3 +33,16 @@ def test_checkpoint_outlasts_the_node_lease_and_the_next_attempt_resumes(
         assert client.get_task("long", 1).attempts[0].saved_s > WRITE_TIME_S
         output = client.read_task_logs("long", 1).decode()
         assert re.fullmatch(rf"attempt 2 starts at step [1-9]\d*\ntotal: {sum(range(STEP_COUNT))}\n", output)
+
+
+def test_program_with_another_thread_saves_its_checkpoint(tmp_path):
+    launcher = (
+        "import runpy, sys, threading; threading.Thread(target=threading.Event().wait, daemon=True).start(); "
+        "runpy.run_path(sys.argv.pop(1), run_name='__main__')"
+    )
+    argv = [sys.executable, "-c", launcher, EXAMPLE_PATH, "--steps=3000"]
+    environment = os.environ | {"NODELEASE_OWNER": "p", "NODELEASE_TASK_ID": "1", "NODELEASE_ATTEMPT": "1"}
+    with subprocess.Popen(argv, cwd=tmp_path, env=environment, stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        process.send_signal(signal.SIGUSR1)
+    assert (process.returncode, len(list(tmp_path.glob("checkpoint-*.json")))) == (0, 1)

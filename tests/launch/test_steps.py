@@ -99,6 +99,26 @@ def test_remote_shell_that_outlives_mpirun_is_no_leftover_of_the_user(client):
     assert [rank.reason for rank in request.ranks if rank.reason] == []
 
 
+def test_remote_shell_waits_for_its_reader_in_another_session(client):
+    Path("remote").write_text(
+        "exec > >(exec setsid sh -c ': >reading; sort -n >part; sleep 0.5; mv part out')\n"
+        "until [ -e reading ]; do sleep 0.02; done; seq 3"
+    )
+    request, output = run_script(client, "$NODELEASE_RSH $(tail -1 $NODELEASE_HOSTFILE) bash remote; cat out")
+    assert (request.state, output) == ("succeeded", "1\n2\n3\n")
+
+
+def test_signal_during_the_wait_for_leftovers_fails_the_step(client):
+    Path("rank").write_text(
+        "(while kill -0 $$ 2>&-; do sleep 0.02; done; sleep 0.3; : >waiting; sleep 600) &"
+    )
+    script = "nodelease exec --node $(tail -1 $NODELEASE_HOSTFILE) -- sh rank 2>/dev/null & "
+    _, output = run_script(
+        client, f"{script}until [ -e waiting ]; do sleep 0.02; done; kill $!; wait $!; echo $?"
+    )
+    assert output == f"{128 + signal.SIGTERM}\n"
+
+
 def test_ranks_of_mpirun_get_the_rank_count_of_the_run_on_every_node(client, mpi):
     argv = [mpi.launcher, "sh", "-c", "echo count=$NODELEASE_RANK_COUNT"]
     _, output = run_request(client, argv, 3, is_once=True, ranks_per_node=2, environment=mpi.environment)

@@ -89,3 +89,25 @@ def test_node_that_is_lost_after_the_warning_may_have_signalled_a_step(
     cluster.run_for(test_supervision.TIMEOUTS.node_timeout_s + 3)
     job = msgspec.json.decode(msgspec.json.encode(cluster.get_run(run_id)), type=Job)
     assert (job.state, job.ranks[1].state) == (expected_state, "lost")
+
+
+@pytest.mark.parametrize(("is_once", "exit_count"), [(True, 1), (False, 2)])
+def test_warning_is_cancelled_once_every_main_process_has_exited(cluster, is_once, exit_count):
+    _, nodes = cluster.start_run("job", 2, is_once=is_once, notice_s=60)
+    for name in nodes[:exit_count]:
+        assert [cluster.agents[each].grant.notice_s for each in nodes] == [60, 60]
+        send_report(cluster, name, has_only_leftovers=True)
+        cluster.run_for(0.1)
+    assert [cluster.agents[each].grant.notice_s for each in nodes] == [0, 0]
+
+
+@pytest.mark.parametrize("indices", [(0, 1), (1, 0)])
+def test_other_nodes_of_a_script_that_has_exited_with_0_have_not_timed_out(cluster, indices):
+    run_id, nodes = cluster.start_run("job", 2, is_once=True, walltime_s=60)
+    cluster.run_for(59.5)
+    fields = [{"exit_code": 0, "is_interrupted": True}, {"state": "ended", "end_reason": "end_time"}]
+    for index in indices:
+        send_report(cluster, nodes[index], **fields[index])
+    cluster.run_for(1)
+    job = msgspec.json.decode(msgspec.json.encode(cluster.get_run(run_id)), type=Job)
+    assert (job.state, [rank.state for rank in job.ranks]) == ("interrupted", ["exited", "killed"])

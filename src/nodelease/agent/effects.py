@@ -119,6 +119,7 @@ class CloseContainment(Message):
     """Kills every process. Attempts that have not ended or been signalled yet get `kind`."""
 
     kind: OutcomeKind
+    is_walltime_end: bool = False  # Of a run. A rank whose main process has exited is then interrupted.
 
 
 class CheckLeasePermit(Message):

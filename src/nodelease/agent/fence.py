@@ -41,7 +41,6 @@ from nodelease.protocol.attempts import (
     Attach,
     Attached,
     AttemptId,
-    AttemptsEnded,
     Authority,
     Cancel,
     ConfirmOutcomes,
@@ -243,13 +242,6 @@ class Fence:
             self._request_report()
         return self._finish_step(now_s)
 
-    def handle_main_exit(self, attempt_id: AttemptId, now_s: float) -> list[Effect]:
-        """Only leftover processes of the task remain, so the pilot may use its slots."""
-        if (ownership := self._get_live_ownership()) is not None and ownership.release_slots(attempt_id):
-            message = AttemptsEnded([], [(ownership.grant.epoch, attempt_id)])
-            self._effects += self._delivery.send_to_sessions(ownership.grant.queue_id, message)
-        return self._finish_step(now_s)
-
     def handle_interruption(self, now_s: float) -> list[Effect]:
         """See `NodeReport.is_interrupted`. The leader must know it even if this node is lost afterwards."""
         if (ownership := self._get_live_ownership()) is not None:
@@ -433,6 +425,8 @@ class Fence:
                 if (rank := ownership.grant.rank_command) and grant.rank_command:  # Peers may have left.
                     rank = replace(rank, peer_addresses=grant.rank_command.peer_addresses)
                     ownership.grant = replace(ownership.grant, rank_command=rank)
+                    if not grant.notice_s:  # Every main process of the run has exited.
+                        ownership.grant.notice_s = 0.0
             return
         if grant.epoch <= self.epoch or self.state != "clean" or self._is_shutting_down:
             return
@@ -496,9 +490,6 @@ class Fence:
         if answer.state != "ended":
             self._delivery.subscribe_to_end(peer, epoch)
         self._send(peer, answer)
-        running = ownership.running if ownership is not None and ownership.grant.epoch == epoch else {}
-        if keys := [(epoch, key) for key, attempt in running.items() if not attempt.slots]:
-            self._send(peer, AttemptsEnded([], keys))
 
     def _announce_ownership_end(self, epoch: int) -> None:
         """Send `OwnershipEnded` if every process of `epoch` is dead and every outcome has been sent."""
@@ -597,7 +588,8 @@ class Fence:
     def _close_containment(self, ownership: Ownership, kind: OutcomeKind, now_s: float) -> None:
         if ownership.is_open:
             ownership.phase, ownership.close_kind, ownership.kill_at_s = ProcessPhase.CLOSING, kind, now_s
-            self._effects.append(CloseContainment(kind))
+            is_walltime_end = ownership.end_reason == "end_time" and ownership.grant.rank_command is not None
+            self._effects.append(CloseContainment(kind, is_walltime_end and not ownership.is_revoked))
 
     def _reject(
         self, peer: Hashable, authority: Authority, reason: RejectReason, attempt_id: AttemptId | None = None

@@ -320,13 +320,6 @@ class Ownership:
         )
         return [PreemptAttempt(attempt_id, notice)]
 
-    def release_slots(self, attempt_id: AttemptId) -> bool:
-        """Return False for an attempt with GPUs, which its leftover processes may still use."""
-        if (attempt := self.running.get(attempt_id)) is None or attempt.gpu_indices:
-            return False
-        attempt.slots = attempt.memory_mb = 0
-        return True
-
     def record_exit(self, outcome: Outcome) -> None:
         """`outcome` is that of the Grant's command."""
         self.exit_code, self.kill_reason = outcome.exit_code, outcome.kill_reason

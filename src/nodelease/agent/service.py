@@ -331,7 +331,7 @@ class AgentService:
                 else:
                     endings.append(message)
             elif isinstance(message, MainProcessExited):
-                self._apply_effects(self._fence.handle_main_exit(message.attempt_id, read_clock_s()))
+                pass  # The launcher reports it.
             elif isinstance(message, RunInterrupted):
                 self._apply_effects(self._fence.handle_interruption(read_clock_s()))
             elif isinstance(message, CheckpointReported):

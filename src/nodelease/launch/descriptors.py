@@ -1,8 +1,10 @@
 """The pipes that another process holds, as /proc shows them."""
 
+import contextlib
 import errno
 import os
 import stat
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from nodelease.linux import (
@@ -28,22 +30,32 @@ class PipeEnd(NamedTuple):
 
 
 def list_pipe_ends(proc_pid: int) -> list[PipeEnd]:
-    """Raise OSError if the process exists and cannot be inspected."""
+    """Raise OSError if the process exists and cannot be inspected, as do the other functions."""
     try:
-        descriptors = list_proc_directory(f"{proc_pid}/fd")
+        targets = read_targets(proc_pid, map(int, list_proc_directory(f"{proc_pid}/fd")))
     except GONE_ERRORS:
         return []
-    ends = []
+    return list(filter(None, (read_pipe_end(proc_pid, *item) for item in targets.items())))
+
+
+def read_targets(proc_pid: int, descriptors: Iterable[int]) -> dict[int, str]:
+    """Return the file name of each of `descriptors` that is open."""
+    targets = {}
     for descriptor in descriptors:
         try:
-            name = read_proc_link(path := f"{proc_pid}/fd/{descriptor}")
-            if name.startswith("pipe:") or (name.startswith("/") and _is_named_pipe(path)):
-                mode = read_proc_link_mode(path)  # The link has the descriptor's access mode.
-                is_readable, is_writable = bool(mode & stat.S_IRUSR), bool(mode & stat.S_IWUSR)
-                ends.append(PipeEnd(int(descriptor), name, is_readable, is_writable))
+            targets[descriptor] = read_proc_link(f"{proc_pid}/fd/{descriptor}")
         except GONE_ERRORS:
             continue
-    return ends
+    return targets
+
+
+def read_pipe_end(proc_pid: int, descriptor: int, target: str) -> PipeEnd | None:
+    path = f"{proc_pid}/fd/{descriptor}"
+    with contextlib.suppress(*GONE_ERRORS):
+        if target.startswith("pipe:") or (target.startswith("/") and _is_named_pipe(path)):
+            mode = read_proc_link_mode(path)  # The link has the descriptor's access mode.
+            return PipeEnd(descriptor, target, bool(mode & stat.S_IRUSR), bool(mode & stat.S_IWUSR))
+    return None
 
 
 def _is_named_pipe(path: str) -> bool:

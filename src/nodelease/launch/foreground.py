@@ -29,6 +29,7 @@ FORWARDED_SIGNALS = {
 LOSS_TIMEOUT_S, LOSS_POLL_INTERVAL_S = 60.0, 0.2
 _DEFAULT_TERMINAL_SIZE = (24, 80)
 _READ_BYTES = 2**16
+_SUPERVISOR_SENDER = (0, 0)  # `si_pid` and `si_code` of a kill(2) from outside the PID namespace.
 
 
 def get_shell_exit_code(exit_code: int) -> int:
@@ -164,7 +165,7 @@ def _forward_signals(
                 continue  # Under nohup. The kernel queues a blocked signal even if it is ignored.
             elif not client.is_started:
                 os._exit(get_shell_exit_code(-number))
-            elif not is_inside_run or information.si_pid != 1 or information.si_code < 0:
+            elif not is_inside_run or (information.si_pid, information.si_code) != _SUPERVISOR_SENDER:
                 # Each node signals its ranks too, except with the target "main", whose signal is queued.
                 interrupt_count += number == signal.SIGINT
                 number = signal.SIGKILL if interrupt_count > 1 else number

@@ -2,12 +2,14 @@
 
 Those in its process group get `GROUP_TIMEOUT_S` to finish. *Readers* of a pipe, such as the `tee` of
 `exec > >(tee log)`, may hold output of the command. They get `READER_TIMEOUT_S` more, in which they see the
-end of their input, and only the kill of a reader fails the command. See journal/leftover-processes.md.
+end of their input, and only the kill of a reader fails the command. A kill that cuts the wait short leaves no
+success. See journal/leftover-processes.md.
 
 Only *orphans* are killed, so a process is never killed before its parent, which could act on that.
 """
 
 import contextlib
+import functools
 import os
 import resource
 import signal
@@ -60,6 +62,7 @@ class LeftoverWait:
         self, group_id: int, *, is_failed_rank: bool = False, is_signalled: bool = False, input_pipe: str = ""
     ) -> None:
         self.is_ended = False  # The caller then kills whatever remains.
+        self.is_cut_short = False  # It has ended before its timeout, while an awaited process ran.
         self.has_killed_reader = False
         self.check_at_s = self._started_at_s = read_clock_s()
         self._group_id, self._input_pipe = group_id, input_pipe
@@ -68,7 +71,7 @@ class LeftoverWait:
         if is_failed_rank:
             self._reader_timeout_s = FAILED_RANK_READER_TIMEOUT_S
         self._reader_end_s: float | None = None  # It counts from the first check after `_group_end_s`.
-        self._checked_orphans: set[Orphan] | None = None
+        self.checked_orphans: set[Orphan] | None = None  # Of the latest check.
         self._readers: set[int] = set()  # Pids in /proc. One that closes its input stays a reader.
         self._killed_names: set[str] = set()
         self._inspection_error = ""
@@ -80,10 +83,11 @@ class LeftoverWait:
         names = ", ".join(map(repr, sorted(self._killed_names)[:_MAX_NAME_COUNT]))
         return names and f"background processes were killed after its exit: {names}"
 
-    def list_step_orphans(self, rank_tag: int | None) -> set[Orphan]:
+    def list_step_orphans(self, rank_tag: int, *, is_remote_shell: bool) -> set[Orphan]:
         """Outside the group of a step's rank, only readers count, and daemons stay alive.
 
         The rank leads a session. A process that has left it is recognized by `rank_tag`; see `set_rank_tag`.
+        A remote shell's daemon must be a reader itself, because an MPI launcher's has ranks that read pipes.
         """
         orphans = set()
         for orphan, session_id in _list_adopted_processes():
@@ -91,11 +95,9 @@ class LeftoverWait:
             if session_id == self._group_id:
                 is_awaited = _get_group_id(orphan.pid) == self._group_id or self._has_reader(proc_pid)
             else:  # A busy daemon can resemble a shell's new child, which `_readers` does not record.
-                is_awaited = (
-                    rank_tag is not None
-                    and _read_rank_tag(proc_pid) == b"%d" % rank_tag
-                    and self._has_reader(proc_pid)
-                    and not self._readers.isdisjoint(_iterate_tree(proc_pid))
+                tree = [proc_pid] if is_remote_shell else _iterate_tree(proc_pid)
+                is_awaited = _read_rank_tag(proc_pid) == b"%d" % rank_tag and not self._readers.isdisjoint(
+                    [each for each in tree if self._is_reader(each)]
                 )
             if is_awaited:
                 orphans.add(orphan)
@@ -104,12 +106,12 @@ class LeftoverWait:
     def check_orphans(self, orphans: set[Orphan]) -> None:
         """Call it at `check_at_s`, and whenever a process may have exited."""
         now_s = read_clock_s()
-        if orphans == self._checked_orphans and now_s < self.check_at_s:
+        if orphans == self.checked_orphans and now_s < self.check_at_s:
             return
         if not orphans or (self._reader_end_s is not None and now_s >= self._reader_end_s):
             self.end_wait(orphans)
             return
-        if self._checked_orphans is None:
+        if self.checked_orphans is None:
             for orphan in orphans:
                 self._has_reader(orphan.proc_pid)
         for orphan in orphans:
@@ -121,7 +123,7 @@ class LeftoverWait:
                 self._record_name(orphan)
                 with contextlib.suppress(OSError):
                     os.kill(orphan.pid, signal.SIGKILL)
-        self._checked_orphans = orphans
+        self.checked_orphans = orphans
         self._schedule_check(now_s)
 
     def end_wait(self, orphans: Iterable[Orphan]) -> None:
@@ -130,11 +132,20 @@ class LeftoverWait:
             self._record_name(orphan)
         self.is_ended = True
 
+    def cut_short(self, orphans: set[Orphan]) -> None:
+        """The caller is about to kill every process."""
+        proc_pids = (proc_pid for orphan in orphans for proc_pid in _iterate_tree(orphan.proc_pid))
+        self.is_cut_short |= any(
+            self._is_group_member(proc_pid) or self._is_reader(proc_pid) for proc_pid in proc_pids
+        )
+        self.end_wait(orphans)
+
     def handle_error(self, error: OSError, *, is_final: bool = False) -> None:
         """Nothing is killed while the inspection fails. At the end, any process may be a reader."""
         now_s = read_clock_s()
         if is_final or (self._reader_end_s is not None and now_s >= self._reader_end_s):
             self.is_ended = self.has_killed_reader = True
+            self.is_cut_short = is_final
             self._inspection_error = error.strerror or str(error)
         self._schedule_check(now_s)
 
@@ -151,6 +162,13 @@ class LeftoverWait:
         if not _is_exiting(fields) and not is_launcher_shell:
             self._killed_names.add(name)
 
+    def _is_group_member(self, proc_pid: int) -> bool:
+        """A process counts until all of its threads are exiting."""
+        group_ids = get_status_field(_read_file(f"{proc_pid}/status"), b"NSpgid")[_read_namespace_index() :]
+        return group_ids[:1] == [b"%d" % self._group_id] and not all(
+            _is_exiting(_read_stat(path)[1]) for path in _list_thread_paths(proc_pid)
+        )
+
     def _has_reader(self, proc_pid: int) -> bool:
         """Examine the process and each of its descendants."""
         return sum(map(self._is_reader, _iterate_tree(proc_pid))) > 0
@@ -165,8 +183,7 @@ class LeftoverWait:
         try:
             ends = [end for end in list_pipe_ends(proc_pid) if not end.is_writable]
         except PermissionError:  # A program such as `sudo` or `ssh-agent`, or one that has just exited.
-            group_ids = get_status_field(_read_file(f"{proc_pid}/status"), b"NSpgid")
-            return group_ids[-1:] == [b"%d" % self._group_id] and not _is_exiting(_read_stat(proc_pid)[1])
+            return self._is_group_member(proc_pid)
         ends = [end for end in ends if end.name != self._input_pipe]
         if any(end.descriptor == 0 or end.is_named for end in ends):
             self._readers.add(proc_pid)
@@ -184,13 +201,17 @@ def _read_rank_tag(proc_pid: int) -> bytes:
     return b"".join(_read_file(f"{proc_pid}/limits").partition(b"Max file locks")[2].split()[:1])
 
 
+@functools.cache
+def _read_namespace_index() -> int:
+    """Return the index of the caller's PID namespace in the fields `NSpid` and `NSpgid` of /proc."""
+    return len(get_status_field(_read_file("self/status"), b"NSpid")) - 1
+
+
 def _list_adopted_processes() -> Iterator[tuple[Orphan, int]]:
     """Yield each child of the caller's init with its session id. /proc may be an outer namespace's."""
-    own_status = _read_file("self/status")
-    index = len(get_status_field(own_status, b"NSpid")) - 1
-    init_pids = [1]
+    index, init_pids = _read_namespace_index(), [1]
     if index:  # The caller's parent is the supervisor, whose other inits have no children.
-        siblings = _list_children(int(get_status_field(own_status, b"PPid")[0]))
+        siblings = _list_children(int(get_status_field(_read_file("self/status"), b"PPid")[0]))
         init_pids = [each for each in siblings if _read_namespace_pids(each)[index:] == [b"1"]]
     for proc_pid in [child for init_pid in init_pids for child in _list_children(init_pid)]:
         pids = _read_namespace_pids(proc_pid) if index else [b"%d" % proc_pid]
@@ -235,14 +256,18 @@ def _iterate_tree(proc_pid: int) -> Iterator[int]:
         proc_pids += _list_children(parent)
 
 
-def _list_children(proc_pid: int) -> list[int]:
+def _list_thread_paths(proc_pid: int) -> list[str]:
     with contextlib.suppress(*GONE_ERRORS):
-        paths = [f"{proc_pid}/task/{name}/children" for name in list_proc_directory(f"{proc_pid}/task")]
-        return [int(child) for path in paths for child in _read_file(path).split()]
+        return [f"{proc_pid}/task/{name}" for name in list_proc_directory(f"{proc_pid}/task")]
     return []
 
 
-def _read_stat(proc_pid: int) -> tuple[str, list[bytes]]:
+def _list_children(proc_pid: int) -> list[int]:
+    listings = (_read_file(f"{path}/children") for path in _list_thread_paths(proc_pid))
+    return [int(child) for listing in listings for child in listing.split()]
+
+
+def _read_stat(proc_pid: int | str) -> tuple[str, list[bytes]]:
     """Return the process's name, and the fields after it."""
     head, _, tail = _read_file(f"{proc_pid}/stat").rpartition(b")")
     return head.partition(b"(")[2].decode(errors="replace"), tail.split()

@@ -10,6 +10,7 @@ import signal
 import subprocess
 import termios
 from collections.abc import Callable
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -65,6 +66,7 @@ class StepProcesses:
         command = context.command if request.is_remote_shell else request.command
         self._command = replace(command, argv=request.command.argv)
         self._pids: set[int] = set()  # The process groups of the ranks.
+        self._last_signals: dict[int, int] = {}  # By process group, since the exit of its rank.
         self._input_pipes: dict[int, str] = {}  # By local rank, as /proc names them.
         self._kill_reason = ""
         self._input_descriptors: list[int] = []
@@ -127,6 +129,7 @@ class StepProcesses:
     def _signal_ranks(self, signal_number: int) -> None:
         # A launcher, such as `timeout` or torchrun, cannot pass SIGKILL on to the groups that it has created.
         other_group_ids = _list_descendant_groups(self._pids) if signal_number == signal.SIGKILL else set()
+        self._last_signals = dict.fromkeys(self._last_signals, signal_number)
         for group_id in (*self._pids, *other_group_ids - self._pids):
             with contextlib.suppress(OSError):
                 os.killpg(group_id, signal_number)
@@ -136,8 +139,7 @@ class StepProcesses:
         self._signal_ranks(signal.SIGKILL)
 
     async def _run_rank(self, local_rank: int) -> None:
-        # The daemon that an MPI launcher's remote shell leaves may have a rank that reads a pipe.
-        tag = None if self._request.is_remote_shell else next(_RANK_TAGS)
+        tag = next(_RANK_TAGS)
         with contextlib.ExitStack() as stack:
             try:
                 process, readers = self._start_rank(local_rank, tag, stack)
@@ -150,7 +152,10 @@ class StepProcesses:
             stack.callback(os.close, pidfd := linux.open_pidfd(process.pid))
             tasks = [asyncio.create_task(self._copy_output(local_rank, *item)) for item in readers.items()]
             await _wait_until_readable(pidfd)
+            self._last_signals[process.pid] = 0
             wait = await self._end_process_group(local_rank, process.pid, tag, exit_code := process.wait())
+            if (signal_number := self._last_signals.pop(process.pid)) and wait.checked_orphans:
+                exit_code = exit_code or -signal_number  # It may have cut the wait short.
             self._pids.remove(process.pid)
             for task in tasks:
                 task.cancel()
@@ -169,18 +174,19 @@ class StepProcesses:
             self._handle_exit(local_rank, exit_code)
 
     async def _end_process_group(
-        self, local_rank: int, group_id: int, tag: int | None, exit_code: int
+        self, local_rank: int, group_id: int, tag: int, exit_code: int
     ) -> LeftoverWait:
         """A process outside the group that is no reader ends with the run."""
         wait = LeftoverWait(
             group_id, is_failed_rank=exit_code != 0, input_pipe=self._input_pipes.get(local_rank, "")
         )
         orphans: set[Orphan] = set()
+        list_orphans = partial(wait.list_step_orphans, tag, is_remote_shell=self._request.is_remote_shell)
         while not wait.is_ended:
             await asyncio.sleep(wait.check_at_s - read_clock_s())
             try:
                 # A listing can miss the child of a process that exits meanwhile.
-                wait.check_orphans(orphans := wait.list_step_orphans(tag) or wait.list_step_orphans(tag))
+                wait.check_orphans(orphans := list_orphans() or list_orphans())
             except OSError as error:
                 wait.handle_error(error)
         for orphan in orphans:
@@ -199,7 +205,7 @@ class StepProcesses:
             world.handle_exit(local_rank, exit_code, now_s)
 
     def _start_rank(
-        self, local_rank: int, tag: int | None, stack: contextlib.ExitStack
+        self, local_rank: int, tag: int, stack: contextlib.ExitStack
     ) -> tuple["subprocess.Popen[bytes]", dict[int, int]]:
         """Return the process and the descriptors from which its streams are read, which `stack` closes."""
         request, command = self._request, self._command
@@ -230,8 +236,7 @@ class StepProcesses:
         def prepare_child() -> None:
             for kind, values in limits.items():
                 resource.setrlimit(kind, values)
-            if tag is not None:
-                set_rank_tag(tag)
+            set_rank_tag(tag)
             if cpu_indices:
                 os.sched_setaffinity(0, cpu_indices)
             if request.terminal_size is not None:

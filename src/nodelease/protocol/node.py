@@ -148,13 +148,15 @@ class NodeReport(Message):
     is_stopping: bool = False  # The agent is shutting down, and ignores every Grant.
     pending_exit: PendingExit | None = None  # The command has exited, and `exit_code` waits for a slow log.
     revoked_logs: tuple[RevokedLog, ...] = ()  # The recent ones. They stay in the reports of later Grants.
-    # The walltime's warning has reached other processes of the Grant's command than its main ones.
+    # The walltime's warning has reached other processes of the Grant's command than its main ones, or the
+    # walltime has ended the wait for them.
     is_interrupted: bool = False
     kill_reason: str = ""  # That of the command's `Outcome`.
     log_bytes: Count | None = (
         None  # The size of that command's log, once the supervisor has reported its end.
     )
     usage: RankUsage | None = None  # Of that command and the steps that have ended, from the same time on.
+    has_only_leftovers: bool = False  # The command has a notice period, and its main processes have exited.
 
     def __post_init__(self) -> None:
         if self.kill_reason:
@@ -189,6 +191,7 @@ class Grant(Message):
     """Applied if `boot_id` matches, the node is clean and `epoch` is higher than the node's.
 
     For the current epoch, a higher `version` only raises `incarnation` and `end_by_s`, or replaces the end.
+    With a `notice_s` of 0, it cancels a run's warning.
     """
 
     epoch: int

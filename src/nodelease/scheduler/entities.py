@@ -197,6 +197,8 @@ class Run:
     ranks: dict[str, int] = field(default_factory=dict)  # Of each node whose command has not ended.
     stopping_ranks: dict[str, int] = field(default_factory=dict)  # Fenced, and not yet proven ended.
     unconfirmed_names: set[str] = field(default_factory=set)  # Of the nodes that lack the latest extension.
+    exited_main_names: set[str] = field(default_factory=set)  # See `NodeReport.has_only_leftovers`.
+    is_warning_cancelled: bool = False  # Every main process has exited.
     starting_rank_count: int = 0
     start_delay_s: float = 0.0  # The longest that is reported, until it has moved the end time.
     node_list: str = ""

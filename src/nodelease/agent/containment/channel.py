@@ -53,7 +53,7 @@ class AttemptEnded(Message):
 
 
 class MainProcessExited(Message):
-    """The task's outcome waits for its leftover processes, which hold no slot."""
+    """The rank's outcome waits for its leftover processes."""
 
     attempt_id: AttemptId
 

@@ -24,6 +24,7 @@ from nodelease.agent.containment.channel import (
     AgentToSupervisor,
     AttemptEnded,
     CheckExits,
+    MainProcessExited,
     RankStarted,
     SupervisorToAgent,
 )
@@ -107,7 +108,8 @@ class Launcher:
         # Oldest first, with the uid of a local connection.
         self._idle_timeouts: dict[ConnectionKind, dict[asyncio.Timeout, int | None]] = defaultdict(dict)
         self._sent_exit_count = 0
-        self._reported_state = (False, "")
+        self._reported_state = (False, "", False)
+        self._has_warning = False  # The walltime of `_group` has a notice period.
         self._sent_addresses: dict[int, str] = {}  # The latest of which the step server has been told.
         self._unsaved_log: UnsavedFiles | None = None  # Up to the latest exit of a process of `_group`.
 
@@ -157,7 +159,8 @@ class Launcher:
         self._write_hostfiles(step, is_once=rank.is_once)
         self._group = group = RankGroup(context, grant.epoch)
         self._tags.append(control.derive_run_tag(secret))
-        self._reported_state, self._unsaved_log = (False, ""), None
+        self._reported_state, self._unsaved_log = (False, "", False), None
+        self._has_warning = grant.notice_s > 0
         group.start_ranks(start.start_by_s)
         if rank.is_once or (step.rank_count > 1 and start.command.argv[:1] == (self.mpi_program,)):
             self._start_server(group)  # Otherwise its start would only begin in MPI_Init.
@@ -186,6 +189,8 @@ class Launcher:
                     self._close_server()
             elif isinstance(message, RankStarted):
                 folded_messages += group.handle_rank_start(message)
+            elif isinstance(message, MainProcessExited):
+                group.handle_main_exit(message.attempt_id)
             else:
                 folded_messages.append(message)
                 # The supervisor has answered the close, and the step server may take long to die.
@@ -223,7 +228,8 @@ class Launcher:
             report.log_bytes = 0 if self._unsaved_log is None else self._unsaved_log.copies[0][1]
             report.usage = group.compute_usage()
         if group.epoch == report.epoch:
-            report.is_world, report.failure = self._reported_state = (group.is_world, group.failure)
+            self._reported_state = self._get_state(group)
+            report.is_world, report.failure, report.has_only_leftovers = self._reported_state
             report.step_count = group.step_count  # A change waits for the next heartbeat.
             if group.failed_at_s is None and (report.failure or report.exit_code or report.end_reason):
                 group.failed_at_s = report.clock_s
@@ -251,11 +257,16 @@ class Launcher:
             self._packets += ((message, None) for message in group.exits[self._sent_exit_count :])
             self._sent_exit_count = len(group.exits)
             self._send_packets()
-        if (group.is_world, group.failure) != self._reported_state:
+        if self._get_state(group) != self._reported_state:
             self._loop.call_soon(self._report_change, group)
 
+    def _get_state(self, group: RankGroup) -> tuple[bool, str, bool]:
+        """Return the fields of a report whose change is sent at once."""
+        has_only_leftovers = self._has_warning and group.have_main_processes_exited and not group.is_ended
+        return group.is_world, group.failure, has_only_leftovers
+
     def _report_change(self, group: RankGroup) -> None:
-        if (group.is_world, group.failure) != self._reported_state:
+        if self._get_state(group) != self._reported_state:
             self._request_report()
 
     async def _accept_connections(

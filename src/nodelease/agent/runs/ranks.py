@@ -37,6 +37,7 @@ class RankGroup:
         step = context.command_step
         self._rank_count = step.ranks_per_node if not context.is_once else int(step.node_index == 0)
         self._running = set(range(self._rank_count))
+        self._waiting_ranks: set[int] = set()  # Their main processes have exited, and have left others.
         self._starts: list[bool] = []  # The `is_started` of each rank that the supervisor has reported.
         self._server_numbers = itertools.count()
         self._exit_code = 0
@@ -53,6 +54,10 @@ class RankGroup:
     @property
     def has_open_ranks(self) -> bool:
         return bool(self._running)
+
+    @property
+    def have_main_processes_exited(self) -> bool:
+        return self.has_ranks and self._running <= self._waiting_ranks
 
     def compute_usage(self) -> RankUsage | None:
         """Return that of the ranks and steps that have ended, or None if a rank's is unknown."""
@@ -92,6 +97,9 @@ class RankGroup:
         if len(self._starts) < self._rank_count:
             return []
         return [RankStarted(any(self._starts), message.time_s, is_partial=len(set(self._starts)) > 1)]
+
+    def handle_main_exit(self, attempt_id: AttemptId) -> None:
+        self._waiting_ranks.add(attempt_id.attempt)
 
     def handle_server_message(self, message: ServerToAgent) -> None:
         if isinstance(message, StepsCounted):

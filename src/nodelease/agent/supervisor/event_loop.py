@@ -214,7 +214,7 @@ class EventLoop:
                     else:
                         self._notice.add_attempts([attempt])
             case CloseContainment():
-                self._close(command.kind)
+                self._close(command.kind, is_walltime_end=command.is_walltime_end)
             case ReadAttemptOutput():
                 attempt = self._reaper.attempts.get(command.attempt_id)
                 capture = None if attempt is None else attempt.captures.get(command.stream)
@@ -242,11 +242,11 @@ class EventLoop:
         self._reaper.outcomes.open_grant(grant, self._poller)
         self._starter.open_grant(grant)
 
-    def _close(self, kind: OutcomeKind) -> None:
+    def _close(self, kind: OutcomeKind, *, is_walltime_end: bool = False) -> None:
         self._batch_end_s = read_clock_s() + CLOSE_BATCH_S
         if not self._reaper.is_closed:
             self._poller.unregister(self._init.pipe_writer)
-        self._reaper.kill_all_processes(kind)
+        self._reaper.kill_all_processes(kind, is_walltime_end=is_walltime_end)
 
     def _finish_notice(self) -> None:
         if self._notice is not None:

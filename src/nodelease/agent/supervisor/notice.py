@@ -14,7 +14,12 @@ from nodelease.agent.containment.process_table import (
 from nodelease.agent.effects import SignalProcesses
 from nodelease.agent.supervisor.attempt import Attempt
 from nodelease.agent.supervisor.reaper import Reaper
-from nodelease.agent.supervisor.recipients import Selection, select_container_processes, select_recipients
+from nodelease.agent.supervisor.recipients import (
+    Selection,
+    compute_descriptor_limit,
+    select_container_processes,
+    select_recipients,
+)
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.containers import CONTAINER_VARIABLE
 from nodelease.protocol.message import POOL_VARIABLE, SignalTarget
@@ -53,6 +58,9 @@ class Notice:
                 send_signal(attempt.pid, signal.SIGSTOP)
                 self.stopping_pids[attempt.pid] = attempt
         self._processes = {} if self._command.target == "main" else self._group_processes()
+        process_count = sum(len(self._processes.get(each.tag, ())) for each in self.stopping_pids.values())
+        notice_s = self._command.kill_at_s - read_clock_s()
+        self._descriptor_limit = compute_descriptor_limit(max(notice_s, 0.0), process_count)
         self.timeout_at_s = read_clock_s() + STOP_TIMEOUT_S
 
     def handle_timeout(self) -> None:
@@ -143,7 +151,12 @@ class Notice:
         if len(processes) > 1 or target == "handlers":
             is_server = attempt.start.is_step_server
             recipients, awaited = select_recipients(
-                target, command.signal_number, main_pid, processes, is_main_ours=is_server
+                target,
+                command.signal_number,
+                main_pid,
+                processes,
+                self._descriptor_limit,
+                is_main_ours=is_server,
             )
         # The main process comes first, so that it does not act on a child's death before its own signal.
         pids = sorted((each.pid for each in recipients), key=lambda pid: pid != main_pid)

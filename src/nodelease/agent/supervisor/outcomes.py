@@ -14,7 +14,7 @@ from nodelease.agent.supervisor.pipes import OutputPipes
 from nodelease.launch.control import LOST_FILES_EXIT_CODE
 from nodelease.launch.leftovers import UNFINISHED_READER_ERROR
 from nodelease.launch.oom_kills import OOM_EXIT_CODE, SHARED_OOM_REASON, SharedOomKills
-from nodelease.protocol.attempts import AttemptId
+from nodelease.protocol.attempts import AttemptId, OutcomeKind
 from nodelease.protocol.clock import read_clock_s
 
 _logger = logging.getLogger(__name__)
@@ -74,7 +74,7 @@ class OutcomeWriter:
         for attempt, kind in zip(attempts, kinds, strict=True):
             if kind == "exited":
                 self._check_oom_kills(attempt)
-                self._check_leftovers(attempt)
+            self._check_leftovers(attempt, kind)
             unsaved = self._pipes.drain_pipes(attempt)
             outcome = attempt.create_outcome(self._grant.epoch, kind)
             records.append(record := self._spool.create_record(self._grant.queue_id, outcome, unsaved))
@@ -96,10 +96,11 @@ class OutcomeWriter:
         if attempt.oom_reason:
             attempt.exit_code = attempt.exit_code or OOM_EXIT_CODE
 
-    def _check_leftovers(self, attempt: Attempt) -> None:
-        if attempt.leftover_wait is not None:
-            attempt.kill_reason = attempt.kill_reason or attempt.leftover_wait.reason
-        if attempt.exit_code == 0 and attempt.has_killed_reader:
+    def _check_leftovers(self, attempt: Attempt, kind: OutcomeKind) -> None:
+        if (wait := attempt.leftover_wait) is None:
+            return
+        attempt.kill_reason = attempt.kill_reason or wait.reason
+        if kind == "exited" and attempt.exit_code == 0 and wait.has_killed_reader and not wait.is_cut_short:
             self._pipes.write_error(attempt, f"nodelease: {UNFINISHED_READER_ERROR}\n")
             attempt.exit_code = LOST_FILES_EXIT_CODE
 

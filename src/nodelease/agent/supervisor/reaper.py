@@ -20,7 +20,7 @@ from nodelease.agent.containment.process_table import (
     send_signal,
 )
 from nodelease.agent.supervisor.attempt import Attempt
-from nodelease.agent.supervisor.descriptor_limit import get_descriptor_limit, require_free_descriptors
+from nodelease.agent.supervisor.descriptor_limit import require_free_descriptors
 from nodelease.agent.supervisor.init import Init
 from nodelease.agent.supervisor.outcomes import OutcomeWriter
 from nodelease.agent.supervisor.pipes import OutputPipes
@@ -35,8 +35,6 @@ _WAIT_OPTIONS = os.WNOHANG | os.WUNTRACED
 _MIN_RETRY_INTERVAL_S, _MAX_RETRY_INTERVAL_S = 0.001, 0.1
 _MAX_LISTING_COUNT = 20  # In a row, while orphans exit during each.
 _MAX_TAG_AGE_S = 0.25  # After a longer time without a listing, an orphan's pid may have been reused.
-# Further attempts keep their slots while they wait for their leftovers, because each holds descriptors.
-_MAX_RELEASED_COUNT, _DESCRIPTORS_PER_RELEASE = 1024, 32
 _FAILED_EXEC_EXIT_CODE = 127  # Of posix_spawn's child. Only the thread that called it knows the cause.
 
 
@@ -71,6 +69,7 @@ class Reaper:
         # Gets the pid of each child that has stopped or exited, and whether it has stopped.
         self.on_child_change: Callable[[int, bool], None] | None = None
         self._channel = channel
+        self._is_walltime_ended = False
         self._poller = poller
         self._process_table = process_table
         self._pipes = pipes
@@ -171,7 +170,7 @@ class Reaper:
         for pidfd in list(attempt.awaited_pidfds):
             self.close_pidfd(pidfd)
         if attempt.is_exit_own:
-            self._end_leftover_wait(attempt, kind)
+            self._cut_wait_short(attempt, kind)
         if attempt.pid in self.running:
             if not attempt.kill_kind and not attempt.start.is_step_server:
                 proc_pid = proc_pid or self._process_table.get_proc_pid(attempt.pid)
@@ -208,12 +207,12 @@ class Reaper:
             else:
                 self.time_out_at_s = min(self.time_out_at_s, attempt.time_out_at_s)
 
-    def kill_all_processes(self, kind: OutcomeKind) -> None:
+    def kill_all_processes(self, kind: OutcomeKind, *, is_walltime_end: bool = False) -> None:
         """The main processes come first, so that none can act on the death of its child."""
-        self.reap_children()  # A main process that has exited may have left readers.
+        self.reap_children()  # A main process that has exited may have left other processes.
         if self.is_closed:
             return
-        self.is_closed = True
+        self.is_closed, self._is_walltime_ended = True, is_walltime_end
         proc_pids = self._process_table.get_proc_pids(self.running)
         for attempt in list(self.attempts.values()):
             attempt.usage.is_peak_complete = False
@@ -335,39 +334,44 @@ class Reaper:
         former_tags = self._orphan_tags if now_s < self._listed_at_s + _MAX_TAG_AGE_S else {}
         self._orphan_tags, self._listed_at_s = {}, now_s
         known_tags = {attempt.tag for attempt in self.attempts.values()}
+        leaders = {attempt.pid: attempt for attempt in self.ending} | self.running
         for pid, proc_pid in listing:
             tag = former_tags[pid] if pid in former_tags else self._process_table.read_orphan_tag(proc_pid)
             self._orphan_tags[pid] = tag
             if tag not in known_tags:
-                leaders = {attempt.pid: attempt for attempt in self.ending} | self.running
                 with contextlib.suppress(KeyError, ProcessLookupError):
                     tag = leaders[os.getpgid(pid)].tag  # It has changed its hard limit, but not its group.
             orphans.setdefault(tag, set()).add(Orphan(pid, proc_pid))
         return orphans
 
     def _kill_main_process(self, attempt: Attempt, kind: OutcomeKind, proc_pid: int) -> None:
-        """Only after the SIGKILL is it certain whether the process has exited first, and has left readers."""
+        """Only after the SIGKILL is it certain whether the process has exited first, and has left others."""
         was_exiting = is_exiting(proc_pid)
         send_signal(attempt.pid, signal.SIGKILL)
         if not may_succeed(proc_pid):
             return
         if was_exiting or not is_killed(proc_pid):
-            self._end_leftover_wait(attempt, kind, Orphan(attempt.pid, proc_pid))
+            self._cut_wait_short(attempt, kind, Orphan(attempt.pid, proc_pid))
         else:  # Before Linux 5.17, /proc shows exit status 0 until a killed process has ended.
             attempt.signal_kind = attempt.signal_kind or kind
 
-    def _end_leftover_wait(self, attempt: Attempt, kind: OutcomeKind, *unreaped: Orphan) -> None:
-        """A reader that is cut short may leave a truncated result, so the attempt is no success."""
+    def _cut_wait_short(self, attempt: Attempt, kind: OutcomeKind, *unreaped: Orphan) -> None:
+        """An awaited process that is killed may have been about to finish, so the attempt is no success."""
         wait = attempt.leftover_wait = attempt.leftover_wait or LeftoverWait(attempt.pid)
         if wait.is_ended:
             return
         try:
+            wait.cut_short(wait.checked_orphans or set())  # A listing examines the orphans of all attempts.
             for _ in range(2):  # The second listing has the children of a process that exited in the first.
-                wait.end_wait([*unreaped, *self._group_orphans().get(attempt.tag, ())])
+                if not wait.is_cut_short:
+                    wait.cut_short({*unreaped, *self._group_orphans().get(attempt.tag, ())})
         except OSError as error:
             wait.handle_error(error, is_final=True)
-        if not attempt.exit_code and wait.has_killed_reader:
-            attempt.signal_kind = attempt.signal_kind or kind
+        if not attempt.exit_code and wait.is_cut_short:
+            if self._is_walltime_ended:
+                attempt.is_interrupted = True
+            else:
+                attempt.signal_kind = attempt.signal_kind or kind
 
     def _await_leftovers(self, attempt: Attempt, orphans: dict[int | None, set[Orphan]]) -> bool:
         """Return whether `attempt`, which has no main process any more, still waits for its other ones."""
@@ -377,24 +381,17 @@ class Reaper:
                 is_failed_rank=attempt.start.limits is None and attempt.exit_code != 0,
                 is_signalled=attempt.signal_kind is not None,
             )
+            if not attempt.start.queue_id:
+                self._channel.enqueue(MainProcessExited(attempt.start.attempt_id))
         if (wait := attempt.leftover_wait) is None or wait.is_ended:
             return False
         try:
             wait.check_orphans(orphans.get(attempt.tag, set()))
         except OSError as error:
             wait.handle_error(error)
-        if not wait.is_ended:
-            self._release_slots(attempt)
-        elif attempt.tag in orphans:
+        if wait.is_ended and attempt.tag in orphans:
             send_signal(-attempt.pid, signal.SIGKILL)  # Its process group.
         return not wait.is_ended
-
-    def _release_slots(self, attempt: Attempt) -> None:
-        if attempt.start.queue_id and not attempt.are_slots_released and not attempt.signal_kind:
-            max_count = min(_MAX_RELEASED_COUNT, get_descriptor_limit() // _DESCRIPTORS_PER_RELEASE)
-            if sum(each.are_slots_released for each in self.ending) < max_count:
-                attempt.are_slots_released = True
-                self._channel.enqueue(MainProcessExited(attempt.start.attempt_id))
 
     def _kill_orphans(self, orphans: dict[int | None, set[Orphan]], spared_tags: set[int]) -> set[int | None]:
         """Kill each adopted process that has none of `spared_tags`, and return their attempt tags.

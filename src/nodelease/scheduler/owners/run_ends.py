@@ -24,8 +24,8 @@ from nodelease.scheduler.records import RankFailure, RunRecord
 
 CANCEL_NOTICE_S = 2.0  # From SIGTERM to SIGKILL when a running command is released or cancelled.
 INTERRUPTION_REASON = (
-    "the warning of its walltime reached other processes than the main one, so exit code 0 is no proof of "
-    "complete results"
+    "the warning of its walltime reached other processes than the main one, or its walltime ended the wait "
+    "for them, so exit code 0 is no proof of complete results"
 )
 RESTORE_REASON = "the store was restored, and it may have run since the backup; submit it again if needed"
 

@@ -59,6 +59,7 @@ def start_run(ledger: Ledger, run: Run, nodes: list[Node], epoch: int) -> None:
         record.start_generation_bases[record.restart_count] = ledger.generation_base
     record.rank_states = ["starting" for _ in nodes]
     record.exit_codes = [None for _ in nodes]
+    run.exited_main_names, run.is_warning_cancelled = set(), False
     if record.urgent:
         record.urgent.secured_node_count = len(nodes)
     grant_nodes(ledger, nodes, run, epoch, record.end_time_s)
@@ -145,7 +146,8 @@ def add_run_terms(ledger: Ledger, run: Run, nodes: list[Node], terms: SetTerms[s
     peers = ((rank, run.nodes.get(record.nodes[rank])) for rank in peer_ranks)
     terms.launch_addresses = {rank: format_launch_address(peer) if peer else "" for rank, peer in peers}
     output_prefix, terms.output_suffix = _split_output_path(ledger, run, record.restart_count)
-    grant.notice_s, grant.signal_number = spec.notice_s, spec.signal_number
+    grant.notice_s = 0.0 if run.is_warning_cancelled else spec.notice_s
+    grant.signal_number = spec.signal_number
     grant.rank_command = RankCommand(
         build_launch_command(run),
         get_last_start_time(ledger, run),

@@ -98,6 +98,18 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
         end_rank(ledger, run, node, "not_started")
     elif _must_stop(ledger, run):
         _advance_run(ledger, run)
+    if report.has_only_leftovers or run.exited_main_names:
+        _cancel_warning(ledger, run, node, report)
+
+
+def _cancel_warning(ledger: Ledger, run: Run, node: Node, report: NodeReport) -> None:
+    """Once every main process has exited, a warning could only kill the steps that they have left."""
+    if report.has_only_leftovers and node.name in run.ranks:
+        run.exited_main_names.add(node.name)
+    names = {run.record.nodes[0]} if run.record.spec.is_once else run.ranks.keys()
+    if run.ranks and not run.is_warning_cancelled and names <= run.exited_main_names:
+        run.is_warning_cancelled = True
+        resend_terms(ledger, [run.nodes[name] for name in run.ranks])
 
 
 def _record_separate_world(ledger: Ledger, run: Run, index: int, report: NodeReport) -> None:
@@ -258,6 +270,7 @@ def _close_rank(
         del ledger.stopping_runs[name]
     else:
         index = run.ranks.pop(name)
+        run.exited_main_names.discard(name)
     _set_rank_state(ledger, run, index, state)
     if state == "lost" and record.spec.notice_s and record.spec.signal_target != "main":
         # The node can no longer report that the warning has reached a step there.
@@ -266,6 +279,9 @@ def _close_rank(
         ledger.outbox.topics[run.owner] = None  # The call that has released it waits for its end.
     elif record.spec.is_once and record.rank_states[0] == "exited" and record.exit_codes[0] == 0:
         record.first_failure = None  # The other nodes run no command, in whichever order they report.
+        for each in range(len(record.nodes)) if index == 0 else [index]:
+            if record.rank_states[each] == "timed_out":
+                record.rank_states[each] = "killed"
     elif state != "killed" and record.exit_codes[index] != 0:
         description, first = describe_rank_end(record, index, state), record.first_failure
         if first and first.silent_ranks is not None and index not in first.silent_ranks:
