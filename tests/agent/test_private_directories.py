@@ -65,14 +65,30 @@ async def test_nothing_that_a_command_names_makes_the_machines_entry_visible(sit
     (site.work_directory / "link").symlink_to(path)
     pilot = await site.grant_to_pilot(1)
     for task_id, name in enumerate((path, os.path.relpath(path, site.work_directory), "link"), 1):
-        pilot.launch(task_id, ("cat", f"{name}/value"), environment={"INPUT": str(path)})
+        pilot.launch(task_id, f"cat {name}/value", environment={"INPUT": str(path)})
         assert b"No such file" in (await pilot.receive_outcome(task_id)).stderr.inline
 
     await run_script(pilot, 4, f"mkdir {path} && printf staged > {path}/value")
-    await run_script(pilot, 5, ("sed", "-i", "s/staged/edited/", f"{path}/value"))
-    assert await run_script(pilot, 6, ("cat", f"{path}/value")) == "edited"
-    await run_script(pilot, 7, ("rm", "-r", str(path)))
+    await run_script(pilot, 5, f"sed -i s/staged/edited/ {path}/value")
+    assert await run_script(pilot, 6, f"cat {path}/value") == "edited"
+    await run_script(pilot, 7, f"rm -r {path}")
     assert (path / "value").read_text() == "machine"
+
+
+@pytest.mark.parametrize("path", DIRECTORIES, indirect=True)
+@with_agent
+async def test_argument_is_refused_if_the_machine_has_its_entry(site, path):
+    pilot = await site.grant_to_pilot(1)
+    arguments = [str(path), f"{path}/new/file", f"--output={path}/a b", f"of={path}/a"]
+    arguments.append(os.path.relpath(path, site.work_directory))
+    await run_script(pilot, 1, ("true", *arguments))
+    create_directory(path)
+    await run_script(pilot, 2, ("true", str(path.parent), f"{path}2", f"cat {path}", f"a={path}/b; true"))
+    for task_id, argument in enumerate(arguments, 3):
+        pilot.launch(task_id, ("true", "first", argument))
+        outcome = await pilot.receive_outcome(task_id)
+        assert (outcome.exit_code, outcome.node_error) == (127, "")
+        assert f"argument={argument!r} is in this node's private" in outcome.stderr.inline.decode()
 
 
 @with_agent

@@ -216,6 +216,9 @@ def _look_up_program(
     search_path = account.base_environment["PATH"] if query.search_path is None else query.search_path
     return (
         private_paths.explain_private_path("working_directory", directory)
+        or private_paths.explain_private_argument(
+            query.path_arguments, directory, lambda entry: os.path.lexists(os.path.join(*entry))
+        )
         or explain_missing_program(query.program, directory, search_path, explain_binary)
         or (query.image_path and _explain_image(os.path.join(directory, query.image_path), private_paths))
     )

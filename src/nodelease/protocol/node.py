@@ -252,6 +252,7 @@ class ProgramQuery(Part, frozen=True):
     image_path: str | None = None  # Of the container that `program` launches.
     # The command's LD_LIBRARY_PATH, LD_PRELOAD and LD_AUDIT. With None, no shared library is looked up.
     loader_variables: dict[str, str] | None = None
+    path_arguments: tuple[str, ...] = ()  # The command's first ones with a slash.
 
 
 class Probe(Message):

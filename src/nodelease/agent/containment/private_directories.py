@@ -16,6 +16,7 @@ from pathlib import Path
 from nodelease import linux
 from nodelease.agent.containment.deletion import Deletions
 from nodelease.agent.containment.private_paths import Entry, PrivatePaths
+from nodelease.protocol.message import Command
 
 _MEMORY_DIRECTORY = "/dev/shm"
 _STORAGE_PREFIX = ".nodelease-private-"
@@ -101,7 +102,7 @@ class PrivateDirectories:
         """`paths` has at least one directory."""
         directories = paths.directories
         self.tmpdir = f"{directories[0]}/{_TMPDIR_ENTRY}"
-        self._shared_entries = paths.shared_entries
+        self._paths = paths
         self._mounted_files: dict[Entry, linux.FileIdentity] = {}
         # Every source is opened before the first mount, which may cover it.
         self._machine_descriptors = {each: _open_path(each, _PATH_FLAGS, resources) for each in directories}
@@ -125,8 +126,19 @@ class PrivateDirectories:
 
     def mount_shared_entries(self) -> None:
         """Follow the machine, on which a shared entry may have been created, replaced or deleted since."""
-        for entry in self._shared_entries:
+        for entry in self._paths.shared_entries:
             self._mount_entry(*entry)
+
+    def validate_arguments(self, command: Command) -> None:
+        """Raise ValueError if one names a file of the machine that these directories hide."""
+        arguments, directory = command.argv[1:], command.working_directory
+        if error := self._paths.explain_private_argument(arguments, directory, self._is_on_machine):
+            raise ValueError(error)
+
+    def _is_on_machine(self, entry: Entry) -> bool:
+        return (
+            linux.read_file_identity(self._machine_descriptors[entry[0]], os.fsencode(entry[1])) is not None
+        )
 
     def _mount_entry(self, directory: str, name: str) -> None:
         entry, target = (directory, name), f"{directory}/{name}"

@@ -1,7 +1,8 @@
 """Which paths are private to a grant."""
 
 import os
-from collections.abc import Iterable
+import re
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from nodelease.protocol.commands import PAYLOAD_VARIABLE
@@ -9,6 +10,7 @@ from nodelease.protocol.message import Command
 from nodelease.results.directories import STAGING_VARIABLE
 
 Entry = tuple[str, str]  # (private directory, name)
+_OPTION_PREFIX_PATTERN = re.compile(r"-[\w.-]*=|[\w.]+=(?=\S*$)")  # As in `--output=PATH` and `of=PATH`.
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,12 +34,20 @@ class PrivatePaths:
         if not self.directories:
             return None
         entry = self._find_private_entry(path) or self._find_private_entry(os.path.realpath(path))
-        if entry is None:
-            return None
-        return (
-            f"{parameter}={path!r} is in this node's private {entry[0]}, which is empty at the start of a "
-            "grant and deleted after it; use a shared file system, or an entry of [node] shared_paths"
-        )
+        return entry and _describe_private_path(parameter, path, entry)
+
+    def explain_private_argument(
+        self, arguments: Iterable[str], working_directory: str, is_on_machine: Callable[[Entry], bool]
+    ) -> str | None:
+        """Return the error for the first argument that is a path in a hidden entry of the machine."""
+        names = [os.path.basename(directory) for directory in self.directories]
+        for argument in arguments:
+            path = argument[match.end() :] if (match := _OPTION_PREFIX_PATTERN.match(argument)) else argument
+            if any(name in path for name in names):
+                entry = self._find_private_entry(os.path.join(working_directory, path))
+                if entry and entry[1] and is_on_machine(entry):
+                    return _describe_private_path("argument", argument, entry)
+        return None
 
     def validate_command(self, command: Command) -> None:
         """Raise ValueError if the working, result or payload directory is private. It may block."""
@@ -53,6 +63,13 @@ class PrivatePaths:
     def _find_private_entry(self, path: str) -> Entry | None:
         entry = _find_entry(self.directories, _normalize_path(path))
         return None if entry in self.shared_entries else entry
+
+
+def _describe_private_path(parameter: str, path: str, entry: Entry) -> str:
+    return (
+        f"{parameter}={path!r} is in this node's private {entry[0]}, which is empty at the start of a "
+        "grant and deleted after it; use a shared file system, or an entry of [node] shared_paths"
+    )
 
 
 def _normalize_path(path: str) -> str:

@@ -31,10 +31,11 @@ class Environments:
         self._tmpdir = tmpdir
         self._defaults: dict[tuple[Inheritance | None, tuple[str, ...], int], EncodedVariables] = {}
 
-    def prepare_directories(self) -> None:
-        """Raise OSError if a mount fails."""
+    def prepare_directories(self, command: Command) -> None:
+        """Raise OSError if a mount fails, and ValueError if they hide an argument of `command`."""
         if self._directories is not None:
             self._directories.mount_shared_entries()
+            self._directories.validate_arguments(command)
 
     def get_defaults(self, command: Command, start: StartProcess) -> EncodedVariables:
         """Return those that `command` does not override, or raise ValueError."""

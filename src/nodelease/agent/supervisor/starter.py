@@ -91,7 +91,7 @@ class Starter:
             if earlier_error is not None:
                 raise earlier_error
             command, descriptors = start.command, {1: writers[0], 2: writers[1]}
-            self._environments.prepare_directories()
+            self._environments.prepare_directories(command)
             if (checkpoint_pipe := reaper.outcomes.checkpoint_pipe) is not None:
                 checkpoint_pipe.add_variable(command.environment)
             if command.worker_request is not None and self._grant.queue_id:
