@@ -21,10 +21,12 @@ code 74. `while read ...; done < <(tail -f log) &` now does too.
 
 | Choice | Reason |
 | --- | --- |
-| The wait holds no slot | Every monitor now costs 10 s. The agent announces the free slots with the message that it has for slow saves, so pilots of 0.5.0 understand it. GPUs stay reserved, because a leftover may use them |
+| The wait holds the attempt's resources | At first it held no slot, so that a monitor cost no throughput. The next task then ran beside the previous one's server and [succeeded with its data](bugs/next-task-uses-leftover-server.md). A monitor now costs 10 s of a slot, 8% of a task of two minutes |
+| A kill that cuts the wait short leaves no success | At first only a killed reader counted, so [a reclaim changed results](bugs/reclaim-kills-background-work.md). A task with a monitor is now repeated if a reclaim comes in those 10 s. A daemon outside the group is not awaited, so it causes no repeat, and the gate's exact check of repeats stays as it was. A failure keeps its exit code |
+| A run gets no warning once all of its main processes have exited | Only the scheduler knows that of other nodes, so it [cancels the warning](bugs/warning-after-exit-interrupts-run.md) |
 | A process outside the group is killed at once | It has declared itself a daemon. A step's is not killed before the run ends, because MPI launchers start their daemons that way |
 | A step's rank leads a session | A step first waited only for its process group, so a run succeeded without the output of `exec > >(timeout 60 sort >out)`. The session attributes that reader to its rank |
-| A step's rank also has a tag | The session missed `exec > >(setsid sort >out)`, with the same loss. The tag is the soft `RLIMIT_LOCKS`, which survives `setsid` and `env -i`; the init attributes by the hard value. A remote shell has none, because the first rank of an MPI launcher's daemon can read a pipe |
+| A step's rank also has a tag | The session missed `exec > >(setsid sort >out)`, with the same loss. The tag is the soft `RLIMIT_LOCKS`, which survives `setsid` and `env -i`; the init attributes by the hard value. A remote shell's tagged daemon counts only if it is a reader itself, because the first rank of an MPI launcher's daemon can read a pipe |
 | A reclaim's notice does not shorten a wait that has begun | With 28 tasks that had just left a monitor, a request with a grace of 8 s took 2.3 s instead of 1.1 s on a loaded machine: the pilot's notice. Killing at the signal would save that, and cut short more work that lacks a `wait` |
 | Only orphans are killed | If the child of `(timeout 5 gzip part; mv part out) &` died first, its parent would publish a partial file |
 | A reader's descendants are spared with it | Killing `tail -f` would let that monitor succeed, but killing the `gzip` of a filter would let the filter exit with a truncated file |

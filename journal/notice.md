@@ -50,26 +50,25 @@ Five selections were run against 22 scripts:
 | The topmost handler | A wrapper with an `EXIT` trap |
 | Handlers | `gzip -dc rows.gz \| program && touch done` marks partial work as done |
 | Handlers and their ancestors | `trap save TERM; simulate` runs no trap. A spared reader finishes when TERM kills its `gzip` |
-| **All but FUSE servers and a handler's helpers** | Chosen as `auto`. A helper has no handler and reads a handler's anonymous pipe. It misses the reader of a named pipe, and `trap ...; program & wait` whose child must survive |
+| **All but FUSE servers and a handler's helpers** | Chosen as `auto`. A helper has no handler and reads a handler's pipe. It misses most readers of a named pipe, and `trap ...; program & wait` whose child must survive |
 
 Three details of a helper were needed:
 
 - **`gzip` is no handler.** Otherwise the reader of `gzip -dc | sh -c 'program && touch done'` is spared and finishes on a
-  truncated input. A list of names did that before. `gzip`, `sort` and `xz` catch every fatal signal, so SIGXCPU in the mask
-  identifies them. That alone also matches a bash with an `EXIT` trap, whose `tee` would then die, so a process that catches
-  SIGCHLD remains a handler. Holding the pipe open until the writer's status is known was rejected: it is a deferred signal
+  truncated input. A list of three names does that. For one release the mask did, because those programs catch SIGXCPU and not SIGCHLD,
+  but [so does every program of gfortran](bugs/handler-of-sigxcpu-loses-checkpoint.md). Holding the pipe open until the writer's status is known was rejected: it is a deferred signal
   again, and `program | gzip` needs the end of its input.
 - **Only a handler's descendant may read on any descriptor.** That covers a process pool. For every
   process it would spare the shell of `x=$(program) && touch done`.
-- **A named pipe makes no helper.** At first a descendant's did, to keep `mkfifo p; tee log <p & exec >p` working. But /proc shows the same for
+- **A named pipe makes only a filter a helper.** At first a descendant's did, to keep `mkfifo p; tee log <p & exec >p` working. But /proc shows the same for
   `trap : EXIT; (count; touch done) <p & exec 3>p; gzip -dc rows.gz >&3`, whose reader then counted 74 of 400 rows and left its marker for the
-  next attempt. 0.5.0 spared only ten named filters there. A lost checkpoint only repeats work, and `handlers` serves such a script.
+  next attempt. Sparing none [lost checkpoints that 0.5.0 saved](bugs/notice-kills-checkpoint-compressor.md), so its ten filters are spared again.
 
 A handler's input is no longer protected, so a handler that continues can see an early end of its input. It has had the signal,
 and its run is `interrupted`. The other targets are literal. Slurm, systemd and HTCondor also offer only fixed targets.
 
-A helper can finish on a truncated input, as in 0.5.0: `trap : EXIT; exec > >(cat >out; touch done); ...` leaves its marker. /proc shows the
-same for `exec > >(tee log)`, which must keep working. The attempt is no success.
+A helper can finish on a truncated input, because a handler that exits early looks like one that has written its checkpoint.
+[One common form of that is excluded](bugs/helper-marks-truncated-output.md). The attempt is never a success.
 
 A node that runs only steps reports its part of the warning itself. If it is lost once the warning is due, the run is `interrupted`.
 

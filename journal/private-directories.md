@@ -53,7 +53,9 @@ result and payload directory. The node decides, because only it knows the agent'
 asks it before any kill. A comparison of the text alone let a task succeed in `/scratch`, a link to `/tmp`, and lose its files. So
 each start also resolves the links, in a call that may block. That takes 12 µs for a path of four components on ext4.
 
-The cost is real. A write that 0.5.0 kept because an argument named it is now deleted silently on a site, like any new file
+An argument inside an entry that the machine has [is refused too](bugs/argument-in-private-tmp-is-lost.md), because its user means the machine's.
+
+The cost is real. A write that 0.5.0 kept because a script named it is now deleted silently on a site, like any new file
 in `/tmp`. Where people do work in `/tmp`, nothing is hidden: a local cluster shares its machine with the submitter, and the
 script around `slurm exec` may have staged files.
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gzip
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -256,11 +257,11 @@ def run_warned_script(script, signal_number, signal_target="auto", file_name="co
     return asyncio.run(run_command())
 
 
-def run_reclaimed_script(script, signal_number, signal_target, file_name, environment=None):
+def run_reclaimed_script(script, signal_number, signal_target, file_name, environment=None, prologue=""):
     """The grace is longer than the test's timeout, so the node must be handed over at the last exit."""
 
     async def run_task():
-        async with open_script_site(script, signal_number) as site:
+        async with open_script_site(script, signal_number, prologue) as site:
             pilot = await site.grant_to_pilot(1, exact_signal_target=signal_target)
             pilot.launch(1, ("bash", "script"), environment=environment)
             await site.wait_for_files("ready")
@@ -299,6 +300,17 @@ def test_reader_without_a_handler_does_not_finish_on_a_truncated_input(script):
     report, text = run_warned_script(f"trap : TERM; {script}", TERM)
     assert (report.exit_code, text) == (128 + TERM, None)
     assert run_reclaimed_script(script, TERM, "auto", "count.txt")[1] is None
+
+
+def test_documented_trap_kills_only_the_monitor():
+    trap = re.search(r"trap \S.+? EXIT", (Path(__file__).parents[2] / "docs/containment.md").read_text())[0]
+    # `cat` ends with the shell, so the program saves after the trap.
+    script = f"exec 3> >(trap '' USR1; : >reading; cat; : >signalled); sleep 600 3>&- & {trap}; "
+    script += "AFTER=reading $PYTHON save >checkpoint 3>&-; true"
+    prologue = "notice.Notice.finish = finish_notice\n"
+    assert run_reclaimed_script(script, USR1, "auto", "checkpoint", prologue=prologue)[1] == "state"
+    for script in (f"sleep 600 & {trap}", f"true & {trap}; wait"):
+        assert subprocess.run(["sh", "-ec", script], capture_output=True, timeout=TIMEOUT_S).returncode == 0
 
 
 def test_reader_does_not_commit_the_output_of_a_shell_that_dies_after_its_exit_trap():

@@ -40,6 +40,8 @@ class PrivatePaths:
         self, arguments: Iterable[str], working_directory: str, is_on_machine: Callable[[Entry], bool]
     ) -> str | None:
         """Return the error for the first argument that is a path in a hidden entry of the machine."""
+        if self._find_private_entry(working_directory):
+            return None  # That has its own error.
         names = [os.path.basename(directory) for directory in self.directories]
         for argument in arguments:
             path = argument[match.end() :] if (match := _OPTION_PREFIX_PATTERN.match(argument)) else argument
