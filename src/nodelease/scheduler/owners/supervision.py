@@ -279,9 +279,8 @@ def _close_rank(
         ledger.outbox.topics[run.owner] = None  # The call that has released it waits for its end.
     elif record.spec.is_once and record.rank_states[0] == "exited" and record.exit_codes[0] == 0:
         record.first_failure = None  # The other nodes run no command, in whichever order they report.
-        for each in range(len(record.nodes)) if index == 0 else [index]:
-            if record.rank_states[each] == "timed_out":
-                record.rank_states[each] = "killed"
+        if index == 0:
+            record.rank_states[:] = ["killed" if each == "timed_out" else each for each in record.rank_states]
     elif state != "killed" and record.exit_codes[index] != 0:
         description, first = describe_rank_end(record, index, state), record.first_failure
         if first and first.silent_ranks is not None and index not in first.silent_ranks:
