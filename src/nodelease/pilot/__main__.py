@@ -1,6 +1,7 @@
 """The entry point that a service host runs for each pilot incarnation."""
 
 import argparse
+import contextlib
 import gc
 import json
 import os
@@ -11,6 +12,7 @@ from pathlib import Path
 from nodelease.api.server import start_api
 from nodelease.config import load_site_config
 from nodelease.daemon import reserve_descriptors, run_daemon
+from nodelease.directory_markers import expect_site_id
 from nodelease.pilot.authentication import MonitoredAuthenticator
 from nodelease.pilot.service import PilotService
 from nodelease.pilot.task_routes import TaskRoutes
@@ -29,6 +31,8 @@ RESERVED_DESCRIPTOR_COUNT = 16_384  # One for each node, at 8 bytes each. See jo
 
 async def serve_pilot(config_path: Path, service_host: str, host: str, name: str, incarnation: int) -> None:
     config = RELOADER.follow_parent() or load_site_config(config_path)
+    with contextlib.suppress(OSError, ValueError):  # A broken file stops no pilot of a running host.
+        expect_site_id(config, config_path)
     identity = Identity("service", service_host)
     store_client = StoreClient(config, service_host)
     try:
