@@ -55,7 +55,7 @@ A separate review checked the invariants against the code of `61831b9d`, includi
 | An agent reboots | The first report with another boot id ends the ownership, and an earlier Grant names the former one (1, 4) |
 | An agent moves to another gateway | **One gap in 3, now closed.** If it reconnected during a commit, the new gateway got that commit's `RenewNode`. A fence sends no `Revoke` until the leader has the connection's first report, so a backlog of reports extended the lease by its own length. Such a connection now gets no lease |
 | A name is reused | Its new set has a later sequence than any that still names it, and its fence an epoch from the counter (4) |
-| Release 0.5.0 runs beside it | No message to an agent has changed, and no set is stored until every replica reads them. **A leader of 0.5.0 reads no overload refusals,** so it can grant the retry of one. The run now takes precedence. This row was only read, not run |
+| Release 0.5.0 runs beside it | No message to an agent has changed, and no set is stored until every replica reads them. **A leader of 0.5.0 reads no overload refusals,** so it can grant the retry of one. The run now takes precedence, and [overload refuses nothing](bugs/overload-refusal-becomes-grant.md) until every replica is upgraded. This row was only read, not run |
 
 Ten bugs were planted, each for up to 30 seeds with gateways. The simulator found five: a proof that counts for the whole epoch, one boot id for a set,
 sets in reverse order, an overestimated agent's clock, and a reused epoch. The last three are now tests. Four of the others fail `test_agent_table.py`:

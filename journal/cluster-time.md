@@ -49,7 +49,7 @@ keeps its pilot and its task's first attempt, and refuses the open request.
 ## What remains
 
 If no daemon outlives the outage, or none reaches the new leader for 30 s, nothing but the wall clock knows the downtime.
-A wrong one then ends walltimes early or late. Unless a pilot is cut off from every replica, no task is running by then.
+It then [counts as 0 for walltimes](bugs/late-agents-let-wall-clock-end-pilots.md), and moves only reservations and maintenance windows.
 
 ## A loan's end must not depend on cluster time being right
 

@@ -8,10 +8,14 @@ import os
 import re
 import resource
 import signal
+import traceback
 from collections.abc import Awaitable, Callable
+from typing import Any
 
 import msgspec
 import uvloop
+
+from nodelease.protocol.errors import NodeleaseError
 
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message"}
 _REQUEST_PATTERN = re.compile(r"\b(?:urgent|job):([\w.-]+)")  # The owner of a request, wherever it is named.
@@ -55,6 +59,23 @@ def reserve_descriptors(descriptor_count: int) -> None:
         os.close(fcntl.fcntl(null_file, fcntl.F_DUPFD_CLOEXEC, last_descriptor))
 
 
+def _handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Exit after a defect in a callback or a task, before any other can use its half-changed state.
+
+    A peer can cause an `OSError`, a `NodeleaseError`, and any exception within a library's parser.
+    """
+    loop.default_exception_handler(context)
+    error, future = context.get("exception"), context.get("future")
+    if not isinstance(error, Exception) or not isinstance(future, asyncio.Task | None):
+        return  # Any other future has the late result of a call that was abandoned.
+    if ExceptionGroup("", [error]).split((OSError, NodeleaseError))[1] is None:
+        return
+    modules = (frame.f_globals.get("__name__", "") for frame, _ in traceback.walk_tb(error.__traceback__))
+    if any(module.partition(".")[0] in (__package__, "__main__") for module in modules):
+        logging.getLogger(__name__).critical("exiting after an unexpected %s", type(error).__name__)
+        os._exit(os.EX_SOFTWARE)
+
+
 def run_daemon(serve: Callable[[], Awaitable[None]], *, raises_descriptor_limit: bool = True) -> None:
     """Run `serve` until it returns, or until SIGTERM or SIGINT cancels it."""
     configure_logging()
@@ -62,9 +83,15 @@ def run_daemon(serve: Callable[[], Awaitable[None]], *, raises_descriptor_limit:
         _raise_descriptor_limit()
 
     async def serve_until_signal() -> None:
+        def stop_serving() -> None:
+            loop.set_exception_handler(None)  # Nothing cuts the shutdown short.
+            task.cancel()
+
+        (loop := asyncio.get_running_loop()).set_exception_handler(_handle_loop_exception)
         task = asyncio.ensure_future(serve())
+        task.add_done_callback(lambda _: stop_serving())
         for signal_number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+            loop.add_signal_handler(signal_number, stop_serving)
         with contextlib.suppress(asyncio.CancelledError):
             await task
 

@@ -1,6 +1,7 @@
 """Every change that a person makes has an event with its actor."""
 
 import asyncio
+import contextlib
 import getpass
 import json
 import os
@@ -176,6 +177,7 @@ def test_new_operation_that_changes_a_record_has_an_event_in_the_same_commit(mon
     endpoints = [Endpoint("POST", f"/v1/{f.__name__}", "user", f) for f in (change_counters, change_nothing)]
     monkeypatch.setattr(routes, "list_endpoints", lambda: endpoints)
     replica = Mock()
+    replica.leader.guard_changes = contextlib.nullcontext
     replica.leader.wait_for_commit = AsyncMock()
     principal = Principal(ACTOR.user, "user", token_id=ACTOR.token_id, source_address=ACTOR.source_address)
     for endpoint in endpoints:
@@ -275,7 +277,9 @@ def test_leader_imports_an_open_entry_only_once_its_pilot_is_deleted(is_deleted,
     cluster, store = Cluster(1), MemoryStore()
     queue_id = cluster.start_pilot("tomo", 1).record.queue_id
     record_burst(audit.QueueAudit("tomo", "deleted" if is_deleted else queue_id), store.records, range(20))
-    leader = Mock(scheduler=cluster.scheduler, wait_for_commit=AsyncMock())
+    leader = Mock(
+        scheduler=cluster.scheduler, wait_for_commit=AsyncMock(), guard_changes=contextlib.nullcontext
+    )
     asyncio.run(AuditImporter(Mock(store_client=store)).import_entries(leader))
     kinds = [event.kind for event in cluster.scheduler.ledger.events]
     assert kinds.count("tasks_cancelled") == expected_event_count

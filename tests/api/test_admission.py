@@ -17,6 +17,7 @@ from nodelease.scheduler.api import admission, frontend, open_calls, routes
 from nodelease.scheduler.api.admission import AdmissionQueue
 from nodelease.scheduler.api.backend import Answer, ApiCall, Target
 from nodelease.scheduler.api.dispatcher import Dispatcher
+from nodelease.scheduler.service.driver import LeaderDriver
 
 COST_S = 0.01
 
@@ -187,6 +188,19 @@ def test_open_calls_are_bounded_and_a_disconnection_ends_a_long_poll(monkeypatch
     monkeypatch.setattr(open_calls, "MAX_OPEN_CALL_COUNT", 2)
     dispatcher = create_urgent_dispatcher(wait_for_ever, monkeypatch)
     asyncio.run(run_all())
+
+
+def test_unexpected_exception_of_a_change_discards_the_ledger_and_a_second_one_excludes_its_user(monkeypatch):
+    async def raise_error(call, body: UrgentSpec) -> None:
+        raise KeyError
+
+    dispatcher = create_urgent_dispatcher(raise_error, monkeypatch)
+    leader = dispatcher._replica.leader
+    leader.guard_changes = lambda: LeaderDriver.guard_changes(leader)
+    for user, error_type in zip("aaab", (KeyError, KeyError, UnavailableError, KeyError), strict=True):
+        with pytest.raises(error_type):
+            asyncio.run(dispatcher.serve_call(create_urgent_call(1, user)))
+    assert leader.discard_ledger.call_count == 3
 
 
 def test_call_has_no_effect_if_its_token_is_revoked_while_it_waits_in_the_replica(monkeypatch):

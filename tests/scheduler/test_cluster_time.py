@@ -1,4 +1,5 @@
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -7,6 +8,8 @@ from nodelease.config import SchedulerReplica, SiteConfig
 from nodelease.protocol.message import ClockWitness
 from nodelease.protocol.node import AgentHello, NodeDescription
 from nodelease.protocol.service_host import ServiceHello
+from nodelease.scheduler.records import CounterRecord, MaintenanceRecord, ReservationRecord
+from nodelease.scheduler.service.calendar_shift import shift_calendar
 from nodelease.scheduler.service.cluster_time import TRACKING_INTERVAL_S, ClusterClock
 from nodelease.scheduler.service.replica import Replica
 from nodelease.store.election import CALL_TIMEOUT_S, Leadership
@@ -35,7 +38,7 @@ def measure_failover_error_s(change_count, commit_latency_s, wall_clock_step_s):
 
 
 CASES = {  # Test ID: (change_count, commit_latency_s, wall_clock_step_s, expected_error_s)
-    "all_replicas_were_down": (0, 60.0, 0.0, 0.0),
+    "all_replicas_were_down": (0, 60.0, 0.0, -60.0),
     "one_slow_commit_observed": (1, 2.0, 0.0, 0.0),
     "warm_follower": (5, 0.05, 0.0, 0.0),
     "wall_clock_stepped_forward": (5, 0.05, 3600.0, -0.05),
@@ -93,7 +96,8 @@ OUTAGES = {  # Test ID: (wall_clock_error_s, `connect_witness` arguments, expect
     "distant_bounds": (3600.0, [(3, 0.2, 2.0)], -0.2, 4),
     "both_bounds_in_a_delayed_hello": (3600.0, [(3, 0.2, 0.1, 5.0)], -5.2, 4),
     "upper_bound_of_an_older_term": (3600.0, [(2, 0.2, 0.1), (3, 0.2), (2, 0.2, 0.1)], -0.2, 4),
-    "no_witness": (0.0, [], 0.0, 4),
+    "no_witness": (0.0, [], -60.0, 4),
+    "no_witness_and_wall_clock_ahead": (13 * 3600.0, [], -60.0, 4),
     "no_witness_and_wall_clock_behind": (-3600.0, [], -60.0, 4),
 }
 
@@ -112,6 +116,18 @@ def test_witnesses_bound_the_downtime(wall_clock_error_s, witnesses, expected_er
     assert outage.clock.clock_id == expected_clock_id
 
 
+def test_uncounted_downtime_moves_the_calendar_once_even_if_a_leader_commits_only_its_heartbeat():
+    outage = Outage()
+    outage.start_term(outage.clock, 4)
+    outage.now_s += 40.0
+    outage.start_term(clock := outage.create_clock("c", 0.0), 5)
+    reservation, window = ReservationRecord(Mock(), 1, 1000.0), MaintenanceRecord(Mock(), 2000.0, 3000.0)
+    records = [CounterRecord(), reservation, window]
+    assert [shift_calendar(records, clock.uncounted_s) for _ in range(2)] == [records, []]
+    times_s = (reservation.start_time_s, window.start_time_s, window.end_time_s)
+    assert times_s == pytest.approx((900.0, 1900.0, 2900.0))
+
+
 def test_late_witness_does_not_end_the_wait_for_one_that_agrees():
     outage = Outage()
     outage.connect_witness(3, 5.0)
@@ -123,17 +139,17 @@ def test_late_witness_does_not_end_the_wait_for_one_that_agrees():
 def test_follower_is_its_own_witness_after_a_new_clock_id():
     outage = Outage()
     leader, follower = outage.clock, outage.create_clock("c", 3600.0)
-    outage.start_term(leader, 4)
+    leader_error_s = outage.start_term(leader, 4)
     for _ in range(4):
         outage.now_s += TRACKING_INTERVAL_S
         follower.track_heartbeat(leader.encode_heartbeat())
     outage.start_term(outage.create_clock("d", 0.0), 9)
     outage.now_s += 5.0
-    assert outage.start_term(follower, 10) == pytest.approx(0.0, abs=0.002)
+    assert outage.start_term(follower, 10) == pytest.approx(leader_error_s, abs=0.002)
 
 
 def test_witness_from_before_a_new_clock_id_verifies_nothing():
-    """Term 4 is 30 s ahead by its wall clock, so the witness and a right wall clock agree on a wrong time."""
+    """Term 4 has not counted the outage, so the witness and a right wall clock agree on another time."""
     outage = Outage(wall_clock_error_s=30.0)
     outage.start_term(outage.clock, 4)
     outage.now_s += 60.0

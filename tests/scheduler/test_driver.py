@@ -4,7 +4,7 @@ import pytest
 
 from nodelease.config import SiteConfig
 from nodelease.protocol.coroutines import run_synchronously
-from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.errors import RefusedError, UnavailableError
 from nodelease.scheduler.core import Output
 from nodelease.scheduler.service.driver import LeaderDriver
 
@@ -41,6 +41,17 @@ def test_leader_reads_its_messages_after_a_pause_before_it_fires_timers():
     with pytest.raises(EOFError):
         run_synchronously(leader._run_steps(Mock()))
     assert leader.events == ["step", "pause", "read", "step"]
+
+
+@pytest.mark.parametrize(("error", "expected_events"), [(KeyError(), []), (RefusedError("full"), ["step"])])
+def test_no_step_follows_an_unexpected_exception_of_a_call(error, expected_events):
+    leader = PausedLeader()
+    leader.now_s, leader.request_step = 1.0, Mock()
+    with pytest.raises(type(error)), leader.guard_changes():
+        raise error
+    with pytest.raises(EOFError if expected_events else UnavailableError):
+        run_synchronously(leader._run_steps(Mock()))
+    assert leader.events == expected_events
 
 
 class LeaderOfLargeRun(PausedLeader):

@@ -59,6 +59,27 @@ def test_best_replicas_do_not_depend_on_the_order():
         assert names
 
 
+@pytest.mark.parametrize(
+    ("fields", "age_s", "expected_successor"),
+    [
+        ({}, 1.0, "b"),
+        ({}, 5.0, None),
+        ({"can_lead": False}, 1.0, None),
+        ({"has_resigned": True}, 1.0, None),
+        ({"agent_count": 10}, 1.0, None),
+    ],
+    ids=["ready", "down", "unready", "held_down", "without_agents"],
+)
+def test_loss_of_a_gateway_ends_the_term_only_for_a_successor(fields, age_s, expected_successor):
+    (decision := LeadershipDecision("a")).set_role("leader")
+    decision.finish_measurement(PeerCounts(100, 0))
+    for now_s in (0.0, 1.0):
+        report = replace(ReplicaReport(now_s, agent_count=100, can_lead=True), **fields)
+        decision.record_reports({"b": report}, now_s)
+    resignation = decision.judge_agent_loss("gateway1 has exited", 1.0 + age_s)
+    assert (resignation and resignation.successor) == expected_successor
+
+
 @pytest.mark.parametrize(("agents_per_step", "expects_resignation"), [(0, True), (1, False)])
 def test_leader_stays_while_its_agents_connect(agents_per_step, expects_resignation):
     decision, resignations = LeadershipDecision("a"), []

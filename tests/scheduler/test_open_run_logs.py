@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import os
 import time
 from types import SimpleNamespace
@@ -24,7 +25,9 @@ def test_old_log_of_an_open_job_outlasts_the_record_of_that_job(tmp_path, monkey
         os.utime(path, (1000, 1000))
 
     async def run_first_pass():
-        leader = SimpleNamespace(scheduler=cluster.scheduler, request_step=lambda: None)
+        leader = SimpleNamespace(
+            scheduler=cluster.scheduler, request_step=lambda: None, guard_changes=contextlib.nullcontext
+        )
         config = replace(cluster.config, output_directory=str(tmp_path))
         task = asyncio.create_task(cleanup.apply_retention(leader, config))
         await poll_until(lambda: not ended_path.exists(), 60, 0.01)

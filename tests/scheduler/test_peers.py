@@ -14,6 +14,7 @@ from nodelease.scheduler.core import Scheduler
 from nodelease.scheduler.ownership.invariants import check_invariants
 from nodelease.scheduler.service import peers as peers_module
 from nodelease.scheduler.service.cluster_time import ClusterClock
+from nodelease.scheduler.service.exception_history import REFUSAL_S
 from nodelease.scheduler.service.ledger_codec import LedgerCodec
 from nodelease.scheduler.service.peers import Peers
 from nodelease.scheduler.service.table_links import LocalTable, TableLink
@@ -56,6 +57,27 @@ def test_equal_answers_of_one_iteration_reach_the_leader_as_one_set():
     assert calls == [(names, ProgramAnswer(query_id, ""), 0, {}) for query_id in (1, 2)]
 
 
+def test_exception_ends_the_term_and_its_sender_is_refused_after_the_second():
+    clock, hello = Mock(read_clock_s=lambda: now_s), PilotHello("tomo", 1, "https://pilot")
+    peers, now_s, leader = Peers(clock), 1000.0, Mock()
+    peers._leader, leader.scheduler.handle_pilot_message.side_effect = leader, KeyError
+
+    def connect_pilot():
+        connection = Mock(peer=Identity("service", "host"))
+        peers.handle_message(connection, hello)
+        peers.handle_close(connection)
+        return leader.discard_ledger.call_count, connection.close.called
+
+    assert [connect_pilot() for _ in range(3)] == [(1, False), (2, True), (2, True)]
+    now_s += REFUSAL_S
+    leader.scheduler.handle_pilot_message.side_effect = None
+    assert connect_pilot() == (2, False)
+
+
+def raise_error(error):
+    raise error
+
+
 class Failover:
     """A follower of `cluster` with connections to its peers. It greets one agent a second."""
 
@@ -93,7 +115,9 @@ class Failover:
         self.scheduler = Scheduler(
             replace(config, timeouts=timeouts), 9, records, self.cluster.now_s, 0, self.standby.node_index
         )
-        self.peers.set_leader(Mock(scheduler=self.scheduler, clock=self.clock, authority_end_s=math.inf))
+        leader = Mock(scheduler=self.scheduler, clock=self.clock, authority_end_s=math.inf)
+        leader.is_ledger_discarded, leader.discard_ledger = False, raise_error
+        self.peers.set_leader(leader)
         return self.scheduler.ledger
 
     def run_steps(self, count, interval_s):

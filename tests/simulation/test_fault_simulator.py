@@ -9,6 +9,7 @@ import pytest
 from tests.simulation.faults.event_loop import EventLoop
 from tests.simulation.faults.runner import (
     FEASIBILITY_PROFILES,
+    FIRST_EXCEPTION_SEED,
     FIRST_MAINTENANCE_SEED,
     FIRST_URGENT_WORK_SEED,
     draw_profile,
@@ -61,6 +62,20 @@ def test_every_promise_holds_with_urgent_pilots_and_preemptible_jobs(first_seed)
 
 
 @pytest.mark.slow
+def test_every_promise_holds_with_exceptions_in_handlers():
+    results = list(map(run_seed, range(FIRST_EXCEPTION_SEED, FIRST_EXCEPTION_SEED + 12)))
+    assert [(result.seed, result.detail) for result in results if result.failed_check] == []
+    assert any(result.counts["exceptions"] for result in results)
+
+
+@pytest.mark.slow
+def test_simulator_catches_a_commit_after_an_exception(monkeypatch):
+    monkeypatch.setattr("nodelease.scheduler.service.driver.LeaderDriver.discard_ledger", lambda *_: None)
+    results = map(run_seed, range(FIRST_EXCEPTION_SEED, FIRST_EXCEPTION_SEED + 50))
+    assert any(result.failed_check == "whole_changes" for result in results)
+
+
+@pytest.mark.slow
 def test_node_is_released_before_its_start_is_reported():
     assert list_failures([2471000113]) == []
 
@@ -68,7 +83,7 @@ def test_node_is_released_before_its_start_is_reported():
 @pytest.mark.release
 @pytest.mark.parametrize("batch_index", range(30))
 def test_every_promise_holds_for_fresh_seeds(batch_index):
-    assert list_failures(random.SystemRandom().sample(range(10**7, 3 * 10**9), 50)) == []
+    assert list_failures(random.SystemRandom().sample(range(10**7, 4 * 10**9), 50)) == []
 
 
 def test_resize_that_replaces_a_lost_node_keeps_the_others_firm():

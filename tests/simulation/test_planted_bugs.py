@@ -234,8 +234,12 @@ def preempt_equal_priorities(monkeypatch):
     wrap_function(monkeypatch, Preemption, "_select_victims", select_victims)
 
 
-def ignore_clock_witnesses(monkeypatch):
-    monkeypatch.setattr(ClusterClock, "record_hello", lambda clock, hello, connected_at_s: None)
+def trust_wall_clock(monkeypatch):
+    monkeypatch.setattr(
+        ClusterClock,
+        "_apply_downtime",
+        lambda clock, time_s, now_s: clock._estimate.record_reading(time_s, now_s),
+    )
 
 
 def acknowledge_unconfirmed_extension(monkeypatch):
@@ -385,7 +389,7 @@ CASES = [  # (plant_bug, profile, expected_checks)
     (count_exit_after_sigterm_as_result, "none", {"true_result"}),
     (ignore_failed_lookups, "mixed", {"able_node"}),
     (omit_start_deadline, "scheduler", {"start_deadline"}),
-    (ignore_clock_witnesses, "scheduler", {"cluster_time"}),
+    (trust_wall_clock, "scheduler", {"cluster_time"}),
     (omit_return_margin, "scheduler", {"loan_return"}),
     (recall_loan_early, "none", {"firm_loan"}),
     (shorten_pilot_grants_without_a_window, "none", {"firm_end_time"}),
@@ -449,7 +453,7 @@ def isolate_leader_with_nodes(monkeypatch):
 # The profile's own faults expose these bugs in fewer than 1 of 100 seeds.
 FAULT_SELECTIONS = {
     renew_node_leases_without_authority: isolate_leader_with_nodes,
-    ignore_clock_witnesses: crash_only_all_replicas,
+    trust_wall_clock: crash_only_all_replicas,
     ignore_failed_lookups: break_only_mounts,
 }
 

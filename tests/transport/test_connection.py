@@ -41,6 +41,17 @@ def test_messages_above_the_read_budget_are_delayed_in_order(monkeypatch):
     asyncio.run(run())
 
 
+def test_exception_of_a_handler_reaches_the_daemon_and_ends_the_delivery(monkeypatch):
+    async def run():
+        asyncio.get_running_loop().set_exception_handler(handle_exception := Mock())
+        connection, transport = open_connection(monkeypatch, on_message := Mock(side_effect=KeyError), 10)
+        connection.data_received(PREAMBLE + encode_frame(range(2)))
+        assert isinstance(handle_exception.call_args.args[1]["exception"], KeyError)
+        assert (on_message.call_count, transport.abort.call_count) == (1, 1)
+
+    asyncio.run(run())
+
+
 def test_peer_that_stops_reading_is_closed_at_the_queue_limit(monkeypatch):
     async def run():
         connection, transport = open_connection(monkeypatch, Mock(), 10)

@@ -1,5 +1,7 @@
 """A pilot's task API."""
 
+import asyncio
+import functools
 from collections.abc import Awaitable, Callable
 from typing import Annotated, Literal
 
@@ -14,7 +16,13 @@ from nodelease.pilot.service import PilotService
 from nodelease.pilot.task_service import TaskService
 from nodelease.pilot.workers.service import REPORT_COMMIT_TIMEOUT_S
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import ConflictError, ForbiddenError, NotFoundError, UnavailableError
+from nodelease.protocol.errors import (
+    ConflictError,
+    ForbiddenError,
+    NodeleaseError,
+    NotFoundError,
+    UnavailableError,
+)
 from nodelease.protocol.identifiers import QUEUE_ID_HEADER
 from nodelease.protocol.tasks import (
     MAX_SUBMISSION_BYTES,
@@ -56,6 +64,23 @@ def _get_call_id(request: web.Request) -> str:
     return f"{request.path.rpartition('/')[2]}/{call_id!a}" if call_id else ""
 
 
+def _report_exceptions(function: Callable[..., Awaitable[object]]) -> Callable[..., Awaitable[object]]:
+    """The daemon's exception handler ends the process before it commits a half-changed queue."""
+
+    @functools.wraps(function)
+    async def call_function(request: web.Request, **arguments: object) -> object:
+        try:
+            return await function(request, **arguments)
+        except (NodeleaseError, web.HTTPException):
+            raise
+        except Exception as error:
+            context = {"message": f"{request.method} {request.path} has failed", "exception": error}
+            asyncio.get_running_loop().call_exception_handler(context)
+            raise
+
+    return call_function
+
+
 class TaskRoutes:
     def __init__(self, service: PilotService, tasks: TaskService) -> None:
         self._service = service
@@ -89,6 +114,7 @@ class TaskRoutes:
 
     def _create_route(self, method: str, suffix: str, function: Callable[..., Awaitable[object]]) -> Endpoint:
         path = "/v1/pilots/{name}/tasks" + suffix
+        function = function if method == "GET" else _report_exceptions(function)
         return Endpoint(method, path, "user", function, self._serve_request, MAX_TASK_BODY_BYTES)
 
     async def _serve_request(self, endpoint: Endpoint, request: web.Request) -> web.Response:

@@ -61,6 +61,7 @@ class CounterRecord(StoredRecord):
     clock_shift_s: float = 0.0  # Cluster time minus event time, which failovers change.
     clock_id: int = 0  # Of the cluster time that those two refer to.
     eras: list[tuple[float, float]] = []  # For each former `clock_id`: its end in event time, and its offset.
+    uncounted_s: float = 0.0  # The `ClusterClock.uncounted_s` by which the calendar's records are shifted.
 
     @property
     def key(self) -> str:

@@ -268,16 +268,17 @@ class Connection(asyncio.Protocol):
                 self._loop.call_later(delay_s, self._resume_reading)
                 return
             self._remaining_budget -= 1
-            if self._received:
-                handler.on_message(self, self._received.popleft())
+            try:
+                if self._received:
+                    handler.on_message(self, self._received.popleft())
+            except Exception as error:  # `TlsLayer` would take it for the peer's fault.
+                self.close()
+                message = f"the handler of a message from {self.peer.role} {self.peer.name} has failed"
+                self._loop.call_exception_handler({"message": message, "exception": error})
 
     def _resume_reading(self) -> None:
         self._is_reading_paused, self._budget_end_s = False, -math.inf
-        try:
-            self._deliver_messages()
-        except Exception:
-            self.close()  # As the event loop does when `data_received` raises.
-            raise
+        self._deliver_messages()
         if self._transport is not None and not self._is_reading_paused:
             self._transport.resume_reading()
 

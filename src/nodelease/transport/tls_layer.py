@@ -68,6 +68,7 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
         self._context, self._server_name = context, server_name
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._is_reading_paused = False
+        self._is_connected = False
         self._error: ssl.SSLError | None = None
 
     @functools.cached_property
@@ -100,7 +101,12 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
             tcp_socket.close()
             raise
         self._protocol = cast(asyncio.Protocol, protocol)
-        await loop.create_connection(lambda: self, sock=tcp_socket)
+        try:
+            await loop.create_connection(lambda: self, sock=tcp_socket)
+        except BaseException:
+            # After a cancellation, uvloop's transport is closed, but reports that in no way.
+            self.connection_lost(None)
+            raise
 
     async def _run_handshake(
         self, tcp_socket: socket.socket, pool: HandshakePool | None, priority: float, received: bytes
@@ -126,12 +132,14 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
         return True
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._tcp = cast(asyncio.Transport, transport)
+        self._tcp, self._is_connected = cast(asyncio.Transport, transport), True
         self._protocol.connection_made(self)
         self._deliver_records()  # Those that arrived with the end of the handshake.
 
     def connection_lost(self, exc: Exception | None) -> None:
-        protocol = self._protocol
+        if not self._is_connected:
+            return
+        protocol, self._is_connected = self._protocol, False
         del self._protocol  # Without the reference cycle, the buffers are freed at once.
         protocol.connection_lost(exc or self._error)
 
@@ -146,7 +154,7 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
         self._protocol.resume_writing()
 
     def _deliver_records(self) -> None:
-        while self._incoming.pending and not self._is_reading_paused and not self._tcp.is_closing():
+        while self._incoming.pending and not self._is_reading_paused and not self.is_closing():
             try:
                 data = self._tls.read(MAX_RECORD_BYTES)
             except ssl.SSLWantReadError:
@@ -158,13 +166,17 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
                 self._error = error
                 self.abort()
                 return
-            if data:
-                self._protocol.data_received(data)
-            else:
+            if not data:
                 self.close()
+                return
+            try:
+                self._protocol.data_received(data)
+            except Exception:  # Of the protocol's parser. An unauthenticated peer must not end the daemon.
+                _logger.exception("closing the connection to %s", self.get_extra_info("peername"))
+                self.abort()
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
-        if not self._tcp.is_closing():
+        if not self.is_closing():
             self._tls.write(data)
             self._tcp.write(self._outgoing.read())
 
@@ -173,27 +185,20 @@ class TlsLayer(asyncio.Protocol, asyncio.Transport):
 
     def pause_reading(self) -> None:
         self._is_reading_paused = True
-        if not self._tcp.is_closing():
+        if not self.is_closing():
             self._tcp.pause_reading()
 
     def resume_reading(self) -> None:
         self._is_reading_paused = False
-        if not self._tcp.is_closing():
+        if not self.is_closing():
             self._tcp.resume_reading()
-            asyncio.get_running_loop().call_soon(self._deliver_buffered_records)
-
-    def _deliver_buffered_records(self) -> None:
-        try:
-            self._deliver_records()
-        except Exception:
-            self.abort()  # As the event loop does when `data_received` raises.
-            raise
+            asyncio.get_running_loop().call_soon(self._deliver_records)
 
     def is_closing(self) -> bool:
-        return self._tcp.is_closing()
+        return not self._is_connected or self._tcp.is_closing()
 
     def close(self) -> None:
-        if not self._tcp.is_closing():
+        if not self.is_closing():
             with contextlib.suppress(ssl.SSLError):  # The peer's close_notify is not awaited.
                 self._tls.unwrap()
             self._tcp.write(self._outgoing.read())

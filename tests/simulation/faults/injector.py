@@ -58,6 +58,8 @@ class Injector:
             site.slow_exit_probability = site.hook_failure_probability = choose((0.0, 0.1, 0.5))
             site.init_stall_probability = site.slow_exit_probability / 2
         self._faults = self._random.sample(faults, self._random.randint(1, len(faults)))
+        if site.raises_exceptions:
+            self._faults.append(self._plant_exception)
         self._step_fault_probability = choose((0.0, 0.01, 0.04))
         site.on_step, site.network.on_fault = self._hit_step, site.checker.runs.record_fault
         self._schedule_fault()
@@ -150,6 +152,11 @@ class Injector:
         """Make a follower claim the guard although the leader is healthy."""
         if followers := [replica for replica in self._cluster.list_replicas() if replica.leader is None]:
             self._random.choice(followers).suspects_leader = True
+
+    def _plant_exception(self) -> None:
+        for replica in self._cluster.list_replicas():
+            if replica.leader is not None and not replica.has_raised:  # A second one would exclude its peer.
+                replica.leader.plant_exception(self._random.randint(1, 6))
 
     def _break_http(self) -> None:
         self._add_gray_fault("http_faults", self._site.network.http_fault_counts)

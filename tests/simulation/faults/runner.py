@@ -21,6 +21,7 @@ from tests.simulation.faults.workload import Workload
 
 FIRST_MAINTENANCE_SEED = 10**9  # From it on, seeds also have maintenance windows.
 FIRST_URGENT_WORK_SEED = 2 * 10**9  # From it on: urgent pilots, preemptible jobs and partial releases.
+FIRST_EXCEPTION_SEED = 3 * 10**9  # From it on, the profile `mixed` raises exceptions in leaders' handlers.
 STARTUP_S = 1.0
 HEAL_TIME_S = 40.0
 SETTLING_S = 16.0  # After it, every connection and process that a fault left behind has ended.
@@ -94,6 +95,7 @@ def run_seed(seed: int, write_trace: Callable[[str], None] | None = None) -> See
     )
     site = Site(config, loop, network, Store(network), checker, departure_end_time_s=HEAL_TIME_S)
     site.upgrade_time_s = HEAL_TIME_S / 2 if seed % 7 < 3 else 0.0
+    site.raises_exceptions = profile == "mixed" and seed >= FIRST_EXCEPTION_SEED
     site.gateway_count = 2 if seed % 11 % 2 else 0
     if seed % 3 == 2:
         site.wall_clock_errors_s = WALL_CLOCK_ERRORS_S

@@ -1,7 +1,9 @@
 """A scheduler replica: the production `LeaderDriver`, `Peers` and `ClusterClock`, with a model of I/O."""
 
 import sys
+from collections.abc import Callable
 from functools import partial
+from types import FrameType
 from typing import cast
 
 from nodelease.protocol.errors import UnavailableError
@@ -39,6 +41,7 @@ class ReplicaProcess(Process):
         super().__init__(machine, machine.name)
         self.site = site
         self.leader: SimulatedLeader | None = None
+        self.has_raised = False
         self.suspects_leader = False  # Makes it claim the guard at its next poll.
         unix_offset_s = UNIX_TIME_OFFSET_S + MAX_WALL_CLOCK_ERROR_S * self.loop.random.uniform(-1, 1)
         unix_offset_s += self.loop.random.choice(site.wall_clock_errors_s)
@@ -62,8 +65,8 @@ class ReplicaProcess(Process):
     def _start_gateway(self, name: str) -> None:
         def handle_loss(has_agents: bool) -> None:
             self.site.checker.counts["lost_gateways"] += 1
-            if has_agents and self.leader is not None:
-                self.leader.resign(f"{name} has failed")
+            if has_agents:
+                self.leadership.handle_gateway_loss(f"{name} has failed")
             self.call_later(RESTART_INTERVAL_S, partial(self._start_gateway, name))
 
         timeout_s = self.site.config.timeouts.authority_timeout_s
@@ -159,6 +162,29 @@ class SimulatedLeader(LeaderDriver):
         self._replica, self._site, self._writer = replica, replica.site, writer
         self._has_work: Future[None] = Future()
         self._record_changes: tuple[dict[str, bytes], list[str]] = ({}, [])  # Of the next commit.
+        self._is_half_changed = False
+
+    def plant_exception(self, call_count: int) -> None:
+        """Raise within a handler of a peer's message, after its `call_count`th call of a ledger's method."""
+        scheduler, remaining_counts = self.scheduler, [call_count]
+
+        def raise_after_call(frame: FrameType, event: str, _: object) -> None:
+            if event == "return" and frame.f_code.co_qualname.startswith("Ledger."):
+                remaining_counts[0] -= 1
+                if not remaining_counts[0] and not self._replica.has_raised:
+                    self._is_half_changed = self._replica.has_raised = True
+                    self._site.checker.counts["exceptions"] += 1
+                    raise RuntimeError("planted")
+
+        def run_handler(handler: Callable[..., None], *arguments: object) -> None:
+            sys.setprofile(raise_after_call)
+            try:
+                handler(scheduler, *arguments)
+            finally:
+                sys.setprofile(None)
+
+        for name in ("handle_agent_hello", "handle_agent_messages", "handle_pilot_message"):
+            setattr(scheduler, name, partial(run_handler, getattr(type(scheduler), name)))
 
     async def run(self) -> None:
         replica, store, term = self._replica, self._site.store, self._writer.term
@@ -208,6 +234,8 @@ class SimulatedLeader(LeaderDriver):
         encode_changes = batch_log.encode_changes
 
         def observe(puts: dict[str, bytes], deleted_keys: list[str]) -> tuple[dict[str, bytes], list[str]]:
+            if self._is_half_changed:
+                raise ViolationError("whole_changes", "a leader commits after an exception in its handler")
             self._record_changes = (dict(puts), list(deleted_keys))
             return encode_changes(puts, deleted_keys)
 

@@ -24,6 +24,7 @@ class Site:
     init_stall_probability: float = 0.0  # Of an init that stalls just before or after a rank's start.
     hook_failure_probability: float = 0.0
     departure_end_time_s: float = 0.0  # After it, no holder leaves by itself.
+    raises_exceptions: bool = False  # In the leaders' handlers.
     gateway_count: int = 0  # Of each replica.
     upgrade_time_s: float = 0.0  # Until then, the replicas announce that they read no sets of nodes.
     wall_clock_errors_s: tuple[float, ...] = (0.0,)  # A replica draws one at each start.

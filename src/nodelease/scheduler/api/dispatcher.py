@@ -1,13 +1,20 @@
 """The replica's side of the API. Every answer but the clock's waits until the state it shows is durable."""
 
 import contextlib
+from collections.abc import Iterator
 
 import msgspec
 
 from nodelease.api.call_order import CallOrder
 from nodelease.api.endpoints import describe_call
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.errors import InvalidInputError, NotFoundError, RefusedError, UnavailableError
+from nodelease.protocol.errors import (
+    InvalidInputError,
+    NodeleaseError,
+    NotFoundError,
+    RefusedError,
+    UnavailableError,
+)
 from nodelease.protocol.quota import MAX_STORE_USAGE_AGE_S
 from nodelease.protocol.resources import ClockReading
 from nodelease.scheduler.api import routes
@@ -17,10 +24,12 @@ from nodelease.scheduler.api.call import Call
 from nodelease.scheduler.api.health import Health
 from nodelease.scheduler.api.metrics import Metrics
 from nodelease.scheduler.api.open_calls import OpenCall, OpenCalls
+from nodelease.scheduler.api.run_logs import read_run_logs
 from nodelease.scheduler.api.urgent_entry import screen_arrival
 from nodelease.scheduler.audit import attribute_changes
 from nodelease.scheduler.service.audit_import import AuditImporter
 from nodelease.scheduler.service.command_quota import estimate_validation_s
+from nodelease.scheduler.service.exception_history import REFUSAL_S, ExceptionHistory
 from nodelease.scheduler.service.leader import Leader
 from nodelease.scheduler.service.replica import Replica
 from nodelease.scheduler.service.revocations import RevocationWriter
@@ -43,7 +52,7 @@ class Dispatcher:
         self._endpoints = {endpoint.name: endpoint for endpoint in routes.list_endpoints()}
         self._admission, self._call_order = AdmissionQueue(), CallOrder()
         self.audit_importer = AuditImporter(replica)
-        self._open_calls = OpenCalls()
+        self._open_calls, self._exceptions = OpenCalls(), ExceptionHistory()
 
     async def get_settings(self) -> tuple[bytes, str]:
         return msgspec.json.encode(self._replica.config), self._replica.name
@@ -147,6 +156,22 @@ class Dispatcher:
         await leader.wait_for_commit()
         return answer
 
+    @contextlib.contextmanager
+    def _guard_changes(self, call: ApiCall, leader: Leader) -> Iterator[None]:
+        if self._exceptions.is_refused(sender := (call.route, call.principal.user), read_clock_s()):
+            raise UnavailableError(
+                f"such calls of user {call.principal.user!r} have raised exceptions in the scheduler, and "
+                f"are refused for {REFUSAL_S=:g}; see the server's log"
+            )
+        try:
+            with leader.guard_changes():
+                yield
+        except NodeleaseError:
+            raise
+        except Exception:
+            self._exceptions.record_exception(sender, read_clock_s())
+            raise
+
     async def _run_operation(self, call: ApiCall, context: Call, *, is_queued: bool) -> Answer:
         endpoint, target = self._endpoints[call.route], call.target
         body = {"body": msgspec.json.decode(call.body, type=endpoint.decoded_body_type)} if call.body else {}
@@ -155,11 +180,13 @@ class Dispatcher:
             self._admission.charge_user(call.principal.user, context.command_cost_s, is_queued=is_queued)
         async with self._call_order.admit_copy(call.principal.user, target.call_id, target.copy):
             context.open_call.require_token()
-            if endpoint.method == "GET" or call.route in UNAUDITED_ROUTES:
+            with contextlib.ExitStack() as stack:
+                if endpoint.method != "GET" and endpoint.function is not read_run_logs:
+                    stack.enter_context(self._guard_changes(call, context.leader))
+                if endpoint.method != "GET" and call.route not in UNAUDITED_ROUTES:
+                    description = describe_call(endpoint.method, target.path)
+                    stack.enter_context(attribute_changes(call.principal.actor, description))
                 value = await endpoint.function(context, **target.arguments, **body)
-            else:
-                with attribute_changes(call.principal.actor, describe_call(endpoint.method, target.path)):
-                    value = await endpoint.function(context, **target.arguments, **body)
         if isinstance(value, bytes):
             return Answer(value, is_json=False)
         if not isinstance(value, list) or len(value) <= ENCODED_ROW_COUNT:
@@ -176,7 +203,10 @@ class Dispatcher:
         await self._admission.wait_for_admission(call.principal.user, 0, None)
         timeout_s = leader.scheduler.ledger.timeouts.pilot_lease_s
         try:
-            with self._open_calls.register_call(call.key, call.principal.user, 0) as open_call:
+            with (
+                self._open_calls.register_call(call.key, call.principal.user, 0) as open_call,
+                self._guard_changes(call, leader),
+            ):
                 lookup = routes.wait_for_endpoint(self._create_call(call, leader, open_call), timeout_s)
                 return Answer(origin=(await self._admission.run_call(lookup)).endpoint)
         except NotFoundError:

@@ -1,5 +1,6 @@
 """The bodies that submit the text of a batch script, and their translation into those of a run."""
 
+import logging
 import os
 from typing import Any, TypeVar
 
@@ -7,7 +8,7 @@ import msgspec
 
 from nodelease.client.specs import create_spec
 from nodelease.protocol.batch_scripts import translate_script
-from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.limits import validate_labels
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import JobSpec, Spec, UrgentSpec
@@ -65,12 +66,19 @@ def translate_body(call: Call, body: ScriptBody, spec_type: type[SpecT]) -> Spec
         )
     names = set(body.__struct_fields__).difference(ScriptBody.__struct_fields__)
     overrides = {name: getattr(body, name) for name in names}
-    fields = translate_script(
-        body.script.encode(),
-        Command((body.name, *body.arguments), body.working_directory, body.environment),
-        overrides,
-        body.ignored_sbatch_options,
-        is_urgent=spec_type is UrgentSpec,
-        slot_count=_find_min_slot_count(call, overrides["labels"] or {}),
-    )
-    return create_spec(spec_type, **fields)
+    slot_count = _find_min_slot_count(call, overrides["labels"] or {})
+    try:
+        fields = translate_script(
+            body.script.encode(),
+            Command((body.name, *body.arguments), body.working_directory, body.environment),
+            overrides,
+            body.ignored_sbatch_options,
+            is_urgent=spec_type is UrgentSpec,
+            slot_count=slot_count,
+        )
+        return create_spec(spec_type, **fields)
+    except NodeleaseError:
+        raise
+    except Exception as error:  # It has changed nothing, so it must not end the term.
+        logging.getLogger(__name__).exception("cannot translate a script")
+        raise NodeleaseError(f"the script raised {type(error).__name__}; see the server's log") from None

@@ -226,12 +226,22 @@ class LeadershipDecision:
         confirmed_names = [
             name for name in best_names if self._is_confirmed(name, reports[name], suspicion, now_s)
         ]
-        if not confirmed_names:
+        return self._resign(
+            {n: reports[n] for n in confirmed_names}, f"{self._name} {fault.description}", now_s
+        )
+
+    def judge_agent_loss(self, cause: str, now_s: float) -> Resignation | None:
+        """The leader has just lost connections to agents, so a follower that was as good is now better."""
+        reports, best_names, _ = self._rank_replicas(now_s)
+        rivals = {n: reports[n] for n in best_names if n != self._name and not reports[n].has_resigned}
+        return self._resign(rivals, cause, now_s)
+
+    def _resign(self, rivals: Mapping[str, ReplicaReport], cause: str, now_s: float) -> Resignation | None:
+        if not rivals:
             return None
-        successor = max(confirmed_names, key=lambda name: reports[name].agent_count)
         self._resigned_at_s = now_s
         self.set_role("unready")
-        return Resignation(successor, f"{self._name} {fault.description}")
+        return Resignation(max(rivals, key=lambda name: rivals[name].agent_count), cause)
 
     def _is_confirmed(self, name: str, rival: ReplicaReport, suspicion: _Suspicion, now_s: float) -> bool:
         """The rival must have measured since the fault, which may also be its own."""

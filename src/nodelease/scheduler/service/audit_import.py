@@ -51,7 +51,9 @@ class AuditImporter:
             )
             while part := list(itertools.islice(entries, MAX_COMMIT_ENTRY_COUNT)):
                 for key, value in part:
-                    _record_event(leader.scheduler.ledger, key, msgspec.json.decode(value, type=AuditEntry))
+                    entry = msgspec.json.decode(value, type=AuditEntry)
+                    with leader.guard_changes():
+                        _record_event(leader.scheduler.ledger, key, entry)
                 await leader.wait_for_commit()
             self._completed_count = self._started_count
 

@@ -74,7 +74,8 @@ async def delete_pilot_data(leader: Leader, client: StoreClient, config: SiteCon
                 except UnavailableError:
                     await asyncio.sleep(RETRY_INTERVAL_S)
                     continue
-            remove_pilot(ledger, pilot)
+            with leader.guard_changes():
+                remove_pilot(ledger, pilot)
             leader.request_step()
 
 
@@ -97,7 +98,8 @@ async def apply_retention(leader: Leader, config: SiteConfig) -> None:
     ledger, deletion = leader.scheduler.ledger, None
     await asyncio.sleep(min(FIRST_EXPIRY_DELAY_S, config.policy.run_log_retention_s or math.inf))
     while True:
-        delete_expired_pilots(ledger)
+        with leader.guard_changes():
+            delete_expired_pilots(ledger)
         leader.request_step()
         retention_s = ledger.policy.run_log_retention_s
         interval_s = min(EXPIRY_INTERVAL_S, retention_s or math.inf)

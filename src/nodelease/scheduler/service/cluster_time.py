@@ -36,6 +36,7 @@ class Heartbeat(msgspec.Struct, array_like=True):
     min_witness_term: int | None = None  # None stands for `clock_id`.
     # (term, seconds) of the latest verified elections that moved time beyond its known lower bound.
     advances: tuple[tuple[int, float], ...] = ()
+    uncounted_s: float = 0.0
 
 
 _decode_heartbeat = msgspec.msgpack.Decoder(Heartbeat).decode
@@ -58,6 +59,7 @@ class ClusterClock:
         self.offset_s = 0.0  # Cluster time minus `read_clock_s`, during a term.
         # The latest term that began after an outage of unverified duration.
         self.clock_id = 0
+        self.uncounted_s = 0.0  # The sum of the downtimes that only a wall clock has shown.
         self.previous_time_s = math.inf  # Of the last commit before this replica's term, if there was one.
         # The latest such term that may have moved time ahead, so that earlier witnesses verify nothing.
         self._min_witness_term = 0
@@ -137,7 +139,9 @@ class ClusterClock:
         self._estimate.record_reading(now_s + self.offset_s, now_s)
         times = (now_s + self.offset_s, self._read_unix_time_s(), self._kernel_boot_id, now_s)
         return msgspec.msgpack.encode(
-            Heartbeat(*times, self.clock_id, self._term, self._min_witness_term, self._advances)
+            Heartbeat(
+                *times, self.clock_id, self._term, self._min_witness_term, self._advances, self.uncounted_s
+            )
         )
 
     async def track_leader(self, client: StoreClient) -> None:
@@ -183,7 +187,8 @@ class ClusterClock:
         """Move the estimate on by its lag, and start a new `clock_id` unless the result is verified.
 
         `second_estimate_s` supplies the lag unless the heartbeats or the witnesses rule its value out. The
-        witnesses' lower bound verifies the result only if `second_estimate_s` agrees with it.
+        witnesses' lower bound verifies the result only if `second_estimate_s` agrees with it. If neither
+        bounds the lag, the downtime counts as 0, because a wrong wall clock would end work early.
         """
         is_warm = self._max_lag_s <= MAX_LAG_AFTER_TWO_CHANGES_S
         is_verified = is_warm or self._is_confirmed_by_witness(second_estimate_s, now_s)
@@ -193,7 +198,9 @@ class ClusterClock:
         max_lag_s = MAX_LAG_AFTER_TWO_CHANGES_S if has_witness else self._max_lag_s
         may_be_ahead = has_witness and self._witness_term < self._min_witness_term
         lower_bound_s = self._estimate.convert_time(now_s)
-        if 0 < second_estimate_s - self._estimate.convert_time(now_s) <= max_lag_s:
+        if max_lag_s == math.inf:
+            self.uncounted_s += max(0.0, second_estimate_s - lower_bound_s)
+        elif 0 < second_estimate_s - lower_bound_s <= max_lag_s:
             self._estimate.record_reading(second_estimate_s, now_s)
             may_be_ahead = True
         if is_verified:
@@ -213,6 +220,7 @@ class ClusterClock:
     def _record_heartbeat(self, payload: bytes, received_at_s: float, *, is_live: bool) -> Heartbeat:
         heartbeat = _decode_heartbeat(payload)
         min_witness_term, self._advances = heartbeat.min_witness_term, heartbeat.advances
+        self.uncounted_s = heartbeat.uncounted_s
         if is_live or heartbeat.kernel_boot_id == self._kernel_boot_id:
             self._followed_term = heartbeat.term
         self._min_witness_term = heartbeat.clock_id if min_witness_term is None else min_witness_term

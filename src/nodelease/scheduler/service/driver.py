@@ -3,15 +3,17 @@
 `Leader` runs them on asyncio, and the fault simulator on virtual time.
 """
 
+import contextlib
 import logging
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 from nodelease.config import SiteConfig
-from nodelease.protocol.errors import UnavailableError
+from nodelease.protocol.errors import NodeleaseError, UnavailableError
 from nodelease.scheduler.core import Output, Scheduler
 from nodelease.scheduler.records import FORMAT_VERSION, NODE_SET_VERSION, ShareRecord
 from nodelease.scheduler.service.batch_log import BatchLog
+from nodelease.scheduler.service.calendar_shift import shift_calendar
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.ledger_codec import LedgerCodec
 from nodelease.scheduler.service.standby import Standby
@@ -41,9 +43,10 @@ class LeaderDriver(ABC):
         self._confirmed_at_s = read_clock_s()  # The start of the latest successful commit.
         self._has_ended, self._step_allowance_s = False, 0.0
         self._resignation_cause: str | None = None
+        self.is_ledger_discarded = False
         # A `ShareRecord` tells each later leader that all replicas are upgraded, even if one is down then.
         self._has_share_record = self.are_replicas_upgraded = False
-        self.successor = ""  # After a resignation. If it is empty, any follower succeeds.
+        self.successor = ""  # After a resignation.
         self._commit_callbacks: list[Callable[[], None]] = []
 
     @abstractmethod
@@ -73,10 +76,27 @@ class LeaderDriver(ABC):
         """Until when a lease renewal is safe unless a commit follows, on this machine's clock."""
         return self._confirmed_at_s + self._config.timeouts.authority_timeout_s
 
-    def resign(self, cause: str, successor: str = "") -> None:
+    def resign(self, cause: str, successor: str) -> None:
         """End the term now, so that another replica takes over."""
         self._has_ended, self._resignation_cause, self.successor = True, cause, successor
         self.request_step()
+
+    def discard_ledger(self, error: Exception) -> None:
+        """End the term without another step, because `error` may have left the ledger half changed."""
+        self._has_ended = self.is_ledger_discarded = True
+        _logger.error("a change of the ledger raised %s", type(error).__name__, exc_info=error)
+        self.request_step()
+
+    @contextlib.contextmanager
+    def guard_changes(self) -> Iterator[None]:
+        """A `NodeleaseError` rejects a call before it changes anything."""
+        try:
+            yield
+        except NodeleaseError:
+            raise
+        except Exception as error:
+            self.discard_ledger(error)
+            raise
 
     def apply_format_versions(self, versions: Mapping[str, int]) -> None:
         """Use each format from now on if `versions` shows that all other replicas read it."""
@@ -98,6 +118,7 @@ class LeaderDriver(ABC):
         self._has_share_record = ShareRecord in map(type, records)
         self.are_replicas_upgraded = self._has_share_record or not (records or standby.node_index.nodes)
         self.apply_format_versions({})
+        shifted_records = shift_calendar(records, clock.uncounted_s)
         self.scheduler = Scheduler(
             self._config,
             term,
@@ -107,6 +128,8 @@ class LeaderDriver(ABC):
             standby.node_index,
             clock.previous_time_s,
         )
+        for record in shifted_records:
+            self.scheduler.ledger.save(record)
 
     async def _run_steps(self, deliver: Callable[[Output], None]) -> None:
         """Lead until the term ends, which raises `UnavailableError`."""
@@ -134,8 +157,11 @@ class LeaderDriver(ABC):
                 if self._read_clock_s() - started_at_s > self._config.timeouts.leader_timeout_s / 2:
                     await self._read_backlog()
             if self._resignation_cause is not None:
-                successor = self.successor or "any follower"
-                raise ResignationError(f"{self._resignation_cause}, so this replica resigns for {successor}")
+                raise ResignationError(
+                    f"{self._resignation_cause}, so this replica resigns for {self.successor}"
+                )
+            if self.is_ledger_discarded:
+                raise UnavailableError("an unexpected exception may have left the ledger half changed")
             raise UnavailableError(f"no commit for {self._config.timeouts.authority_timeout_s} s")
         finally:
             self._has_ended = True

@@ -53,6 +53,13 @@ class LeadershipDriver(ABC):
             interval_s = FAST_POLL_INTERVAL_S if self.decision.needs_answers(now_s) else POLL_INTERVAL_S
             await self._wait_for_request(max(0.0, min(interval_s, self._survey_end_s - now_s)))
 
+    def handle_gateway_loss(self, cause: str) -> None:
+        """A follower has connections to its agents, which may need `node_timeout_s` to reconnect here."""
+        if (leader := self._peers.leader) is None or not leader.has_authority:
+            return
+        if resignation := self.decision.judge_agent_loss(cause, self._read_clock_s()):
+            leader.resign(resignation.cause, resignation.successor)
+
     def _handle_watched_report(self, report: ReplicaReport) -> None:
         """A watch can lag or stall, so it only causes reads."""
         if report.needs_answers:

@@ -1,8 +1,9 @@
 """A replica's connections to agents, service hosts and pilots. They stay open while it follows."""
 
+import contextlib
 import itertools
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import cast
 
 from nodelease.protocol.allocation import Allocation, PilotFenced, PilotHello, PilotToScheduler
@@ -24,6 +25,7 @@ from nodelease.scheduler.core import Output
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.service.cluster_time import ClusterClock
 from nodelease.scheduler.service.driver import LeaderDriver
+from nodelease.scheduler.service.exception_history import ExceptionHistory
 from nodelease.scheduler.service.read_limits import (
     MAX_SERVICE_FRAME_BYTES,
     SERVICE_READ_BUDGET,
@@ -71,6 +73,7 @@ class Peers:
         self._greeting_credit, self._credit_time_s = 0.0, 0.0  # How many agents the leader may greet.
         self._connections: dict[PeerKey | PilotProcess, PeerConnection] = {}
         self._agents: dict[str, AgentConnection] = {}  # By name. They are also in `_connections`.
+        self._exceptions = ExceptionHistory()
         callbacks = (lambda _: None, self.handle_message, self.handle_close)
         self._handlers = {
             "agent": create_agent_handler(self._local_table.handle_message, self._local_table.handle_close),
@@ -189,7 +192,7 @@ class Peers:
         return hello
 
     def deliver(self, output: Output) -> None:
-        if self._leader is None:
+        if self._leader is None or self._leader.is_ledger_discarded:
             return
         ledger = self._leader.scheduler.ledger
         if ledger.liveness.isolation_check is not None:
@@ -274,6 +277,9 @@ class Peers:
     def handle_message(self, connection: PeerConnection, message: Message) -> None:
         hello = self._hellos.get(connection)
         if hello is None and isinstance(message, Hello):
+            if self._exceptions.is_refused(_get_name(connection, message), self._clock.read_clock_s()):
+                connection.close()
+                return
             if previous := self._connections.get(_get_key(connection, message)):
                 if previous.serial_number > connection.serial_number:
                     connection.close()  # A delayed hello, perhaps of a dead process, replaces no successor.
@@ -310,15 +316,34 @@ class Peers:
         ):
             if not isinstance(message, NodeReport):  # A table forwards no report before the announcement.
                 names = [name for name in names if self._agents[name] not in self._ungreeted]
-            leader.scheduler.handle_agent_messages(
-                names, message, self._clock.read_time_s(), expired_epoch, variants
-            )
+            with self._guard_changes(leader, map(self._agents.get, names)):
+                leader.scheduler.handle_agent_messages(
+                    names, message, self._clock.read_time_s(), expired_epoch, variants
+                )
             _request_pending_step(leader)
 
     def handle_heartbeats(self, names: list[str], term: int) -> None:
         if leader := self._get_leader_of(term):
-            leader.scheduler.handle_heartbeats(names, self._clock.read_time_s())
+            with self._guard_changes(leader, map(self._agents.get, names)):
+                leader.scheduler.handle_heartbeats(names, self._clock.read_time_s())
             _request_pending_step(leader)
+
+    @contextlib.contextmanager
+    def _guard_changes(
+        self, leader: LeaderDriver, senders: Iterable[PeerConnection | None]
+    ) -> Iterator[None]:
+        """An exception ends the term, and not the process."""
+        try:
+            yield
+        except Exception as error:
+            leader.discard_ledger(error)
+            now_s = self._clock.read_clock_s()
+            for connection in senders:
+                if connection is None or (hello := self._hellos.get(connection)) is None:
+                    continue
+                self._exceptions.record_exception(name := _get_name(connection, hello), now_s)
+                if self._exceptions.is_refused(name, now_s):
+                    connection.close()
 
     def _get_leader_of(self, term: int | None) -> LeaderDriver | None:
         leader = self._leader
@@ -352,7 +377,12 @@ class Peers:
         leader = self._leader
         if leader is None or not leader.has_authority:
             return
-        scheduler, name, now_s = leader.scheduler, connection.peer.name, leader.clock.read_time_s()
+        with self._guard_changes(leader, [connection]):
+            self._apply_message(leader, connection.peer.name, hello, message)
+        leader.request_step()
+
+    def _apply_message(self, leader: LeaderDriver, name: str, hello: Hello, message: Message | None) -> None:
+        scheduler, now_s = leader.scheduler, leader.clock.read_time_s()
         if isinstance(hello, AgentHello):
             if message is not None:
                 scheduler.handle_agent_hello(name, hello, now_s)
@@ -369,7 +399,6 @@ class Peers:
             scheduler.handle_service_message(name, message, now_s)
         elif message is None:
             scheduler.handle_service_disconnect(name, now_s)
-        leader.request_step()
 
 
 def _request_pending_step(leader: LeaderDriver) -> None:
@@ -386,6 +415,10 @@ def _is_outdated(hello: Hello) -> bool:
     if isinstance(hello, AgentHello):
         return is_outdated_agent(hello.description)
     return isinstance(hello, ServiceHello) and hello.feature_level < FEATURE_LEVEL
+
+
+def _get_name(connection: PeerConnection, hello: Hello) -> PeerKey:
+    return ("pilot", hello.name) if isinstance(hello, PilotHello) else connection.peer
 
 
 def _get_key(connection: PeerConnection, hello: Hello) -> PeerKey | PilotProcess:

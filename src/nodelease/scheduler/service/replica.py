@@ -49,7 +49,6 @@ class Replica:
         self._clock = ClusterClock()
         self.peers = Peers(self._clock, lambda callback: asyncio.get_running_loop().call_soon(callback))
         self.handshakes = HandshakePool()
-        self.gateways = GatewayPool(config, name, self.peers, self._handle_gateway_loss)
         self._monitor = ReplicaMonitor(config.timeouts.replica_timeout_s)
         self._has_changed = asyncio.Event()  # Of `leader` or `election.leader_name`.
         names = [replica.name for replica in config.scheduler]
@@ -67,6 +66,7 @@ class Replica:
         self.leader: Leader | None = None  # Set while this replica leads.
         self.store_client = client
         self.leadership = LeadershipMonitor(config, name, self.peers, client, self.handshakes, self._can_lead)
+        self.gateways = GatewayPool(config, name, self.peers, self.leadership.handle_gateway_loss)
         self.disks = DiskMonitor(config, name, client)
         self.certificate_revocations = CertificateRevocations(config, client)
         self.log_reads = FileCallPool(LOG_READ_THREAD_COUNT)
@@ -130,11 +130,6 @@ class Replica:
         is_cold |= self.gateways.is_cold or self._follower is None or self._follower.is_cold
         is_cold |= self.leadership.decision.has_better_rival(read_clock_s())
         return COLD_TIMEOUT_FACTOR * self.config.timeouts.leader_timeout_s if is_cold else 0.0
-
-    def _handle_gateway_loss(self, cause: str) -> None:
-        """A follower has connections to its agents, which may need `node_timeout_s` to reconnect here."""
-        if self.leader is not None and len(self.config.scheduler) > 1:
-            self.leader.resign(cause)
 
     async def _has_replica_exited(self, name: str, timeout_s: float) -> bool:
         """A replica that is slow or paused still listens, and a machine that is down refuses nothing."""
