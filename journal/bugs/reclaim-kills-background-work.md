@@ -11,6 +11,9 @@ walltime ended that wait succeeded too, and showed `timed_out` on its other node
 `cancelled`, and at its walltime the run is `interrupted`. A step that gets a forwarded signal during its wait fails. The other
 nodes of a `--once` script that has exited with 0 are `killed`, in any order of their reports.
 
+A preemption's notice ends a run's steps, and so the clients that a rank may be waiting for. So a rank that waits beside a step
+server counts as `reclaimed` from that notice on, and the job restarts.
+
 **Cost.** A task that leaves a monitor is repeated if a reclaim comes within 10 s of its exit.
 
 **What failed.** A process whose first thread had exited counted as exiting, and a test relied on that. Its other threads can

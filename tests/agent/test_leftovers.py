@@ -11,7 +11,7 @@ from nodelease.launch.leftovers import KILLED_READER_ERROR, LeftoverWait, Orphan
 from nodelease.protocol.attempts import AttemptId, Cancel, Output, Rejected
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.message import Command
-from nodelease.protocol.node import Grant, NodeReport, RankCommand
+from nodelease.protocol.node import Grant, NodeReport, RankCommand, Revoke
 from tests.agent.harness import CURRENT_USER, open_patched_site
 from tests.agent.test_containment import DAEMON, WAIT_FOR, is_alive
 from tests.agent.test_notice import STALLED_NOTICE_SCRIPT
@@ -259,6 +259,23 @@ def test_walltime_during_the_wait_interrupts_the_run(script):
     assert report.is_interrupted and report.kill_reason.startswith(KILL_REASON)
 
 
+def test_notice_that_ends_the_steps_of_a_waiting_rank_leaves_no_success():
+    prologue = """
+from nodelease.agent.supervisor.notice import Notice
+finish_notice = Notice.finish
+Notice.finish = lambda self: (finish_notice(self), pathlib.Path(sys.argv[1], "work/signalled").touch())
+"""
+
+    async def run_command():
+        async with open_patched_site(NO_TIMEOUT + REPORT_WAIT_SCRIPT + prologue) as site:
+            grant_command(site, f"({WAIT_FOR.format('signalled')}) &", is_once=True)
+            await site.wait_for_files("waiting")
+            site.scheduler.send(Revoke(2, read_clock_s(), read_clock_s() + 500))
+            return await site.scheduler.receive(NodeReport, epoch=2, state="clean")
+
+    assert asyncio.run(run_command()).exit_code is None
+
+
 def test_close_lists_no_orphans_for_a_wait_whose_processes_are_known():
     """One listing for each attempt would be quadratic."""
     prologue = """
@@ -331,6 +348,27 @@ def test_rank_names_the_processes_that_were_killed(prologue, script, expected_ex
             return await site.scheduler.receive(NodeReport, exit_code=expected_exit_code)
 
     assert asyncio.run(run_command()).kill_reason.startswith(KILL_REASON)
+
+
+def test_orphans_that_exit_during_each_listing_withhold_no_outcome_and_hide_no_leftover():
+    prologue = """
+import itertools
+from nodelease.agent.containment.process_table import ProcessTable
+absent_pids = itertools.count(2**23)
+ProcessTable.list_adopted = lambda self: {next(absent_pids)}
+"""
+
+    async def run_tasks():
+        async with open_patched_site(NO_TIMEOUT + prologue) as site:
+            pilot = await site.grant_to_pilot(1)
+            launch_script(pilot, 1, "(sleep 600 &); : >started; await_file finish")
+            await site.wait_for_files("started")
+            daemon = DAEMON.format("daemon") + WAIT_FOR.format("daemon")
+            launch_script(pilot, 2, f"{daemon}{FINISHING_CASES['work_without_wait']}")
+            assert (await pilot.receive_outcome(2)).exit_code == 0
+            assert (site.work_directory / "out").read_text() == ROWS and not is_alive(site, "daemon")
+
+    asyncio.run(run_tasks())
 
 
 def test_failed_inspection_is_repeated():

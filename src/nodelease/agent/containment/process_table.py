@@ -4,10 +4,11 @@ A `pid` is one of the supervisor's PID namespace, and a `proc_pid` is a pid as i
 """
 
 import contextlib
+import errno
 import os
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from msgspec import Struct
 
@@ -33,7 +34,9 @@ from nodelease.linux import (
 )
 
 _READ_BYTES = 2**14
-_STAT_CHILD_FAULTS, _STAT_VIRTUAL_SIZE, _STAT_EXIT_CODE = 8, 20, 49  # Among the fields after the name.
+_MAX_SWEEP_ROUND_COUNT = 100
+# Among the fields after the name.
+_STAT_PARENT, _STAT_CHILD_FAULTS, _STAT_VIRTUAL_SIZE, _STAT_EXIT_CODE = 1, 8, 20, 49
 
 
 def send_signal(pid: int, signal_number: int) -> None:
@@ -104,6 +107,15 @@ def read_exit_code(proc_pid: int) -> int | None:
     if not threads or not all(fields and fields[_STAT_VIRTUAL_SIZE] == b"0" for fields in threads):
         return None
     return os.waitstatus_to_exitcode(max(int(fields[_STAT_EXIT_CODE]) for fields in threads))
+
+
+def read_parent(proc_pid: int) -> int:
+    """Return its `proc_pid`, or 0 if the process has gone."""
+    return int(b"".join(read_process_stat(str(proc_pid))[_STAT_PARENT : _STAT_PARENT + 1]) or 0)
+
+
+def _read_last_pid() -> int:
+    return int(read_proc_file("loadavg", ignored_errors=()).split()[-1])
 
 
 class Process(Struct, frozen=True):
@@ -197,6 +209,26 @@ class ProcessTable:
             if self._is_proc_private:
                 proc_pids = map(int, filter(str.isdecimal, list_proc_directory("")))
         return [process for process in map(self._read_process, proc_pids) if process and process.group_id]
+
+    def sweep_processes(self) -> Iterator[tuple[int, int]]:
+        """Yield (pid, proc_pid) of the commands' processes, and then of each new one, or raise OSError.
+
+        Exits cannot hide a process: each that exists at the end has been yielded, or its parent has been. The
+        same holds for those that still exist when the caller examines them, before it takes the next.
+        """
+        if self._is_proc_private:
+            last_pid = _read_last_pid()
+            pids: Iterable[int] = map(int, filter(str.isdecimal, list_proc_directory("")))
+            for _ in range(_MAX_SWEEP_ROUND_COUNT):
+                yield from (
+                    (each.pid, each.pid) for each in map(self._read_process, pids) if each and each.group_id
+                )
+                first_pid, last_pid = last_pid + 1, _read_last_pid()
+                if last_pid + 1 < first_pid:  # The counter has wrapped around.
+                    break
+                if not (pids := range(first_pid, last_pid + 1)):
+                    return
+        raise OSError(errno.EAGAIN, "processes have exited during each listing")
 
     def _open_listing(self, thread_path: str) -> int:
         self._resources.callback(os.close, descriptor := open_proc_path(f"{thread_path}/children"))

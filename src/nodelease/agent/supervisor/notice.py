@@ -51,7 +51,12 @@ class Notice:
 
     def add_attempts(self, attempts: list[Attempt]) -> None:
         reaper = self._reaper
+        has_steps = any(attempt.start.is_step_server for attempt in attempts)
         for attempt in attempts:
+            wait = attempt.leftover_wait
+            if has_steps and not self._command.is_warning and wait and not wait.is_ended:
+                # The notice ends the steps on every node, and with them a client that this rank awaits.
+                attempt.signal_kind = attempt.signal_kind if attempt.exit_code else "reclaimed"
             if not reaper.has_executed(attempt):
                 reaper.kill_attempt(attempt, "reclaimed")
             elif attempt.pid in reaper.running:

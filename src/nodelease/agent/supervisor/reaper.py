@@ -1,12 +1,11 @@
 """Kills and reaps the processes of a containment's attempts, and decides when an attempt has ended."""
 
 import contextlib
-import errno
 import math
 import os
 import select
 import signal
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from nodelease import linux
 from nodelease.agent.containment.cgroups import ContainmentCgroups
@@ -16,6 +15,7 @@ from nodelease.agent.containment.process_table import (
     has_executed,
     may_succeed,
     read_exit_code,
+    read_parent,
     read_thread_states,
     send_signal,
 )
@@ -33,7 +33,7 @@ from nodelease.protocol.clock import read_clock_s
 _WAIT_OPTIONS = os.WNOHANG | os.WUNTRACED
 # No signal tells of an orphan's exit, so killed ones are polled. The maximum also follows a failure of /proc.
 _MIN_RETRY_INTERVAL_S, _MAX_RETRY_INTERVAL_S = 0.001, 0.1
-_MAX_LISTING_COUNT = 20  # In a row, while orphans exit during each.
+_MAX_LISTING_COUNT = 5  # In a row, while orphans exit during each. A sweep of all processes follows.
 _MAX_TAG_AGE_S = 0.25  # After a longer time without a listing, an orphan's pid may have been reused.
 _FAILED_EXEC_EXIT_CODE = 127  # Of posix_spawn's child. Only the thread that called it knows the cause.
 
@@ -327,9 +327,26 @@ class Reaper:
             if adopted <= (next_adopted := table.list_adopted()):
                 return orphans
             adopted = next_adopted
-        raise OSError(errno.EAGAIN, "processes have exited during each listing")
+        return self._sweep_orphans(known_pids)
 
-    def _group_by_tag(self, listing: list[tuple[int, int]]) -> dict[int | None, set[Orphan]]:
+    def _sweep_orphans(self, known_pids: set[int]) -> dict[int | None, set[Orphan]]:
+        """Like `_group_orphans`, but without those of running attempts. Each pid is a `proc_pid`."""
+        processes = self._group_by_tag(self._process_table.sweep_processes())
+        # One that had gone before its tag was read belongs to no attempt. The sweep has covered its children.
+        processes[None] = {each for each in processes.get(None, ()) if read_parent(each.proc_pid)}
+        exiting_pids = set(filter(is_exiting, self.running))
+        for pid in self.running.keys() - exiting_pids:
+            processes.pop(self.running[pid].tag, None)
+        for worker in self.workers.idle_workers.values():
+            processes.pop(worker.tag, None)
+        parents = {0, os.getpid(), self._init.pid, *exiting_pids}
+        orphans = {
+            tag: {each for each in members if each.pid not in known_pids and read_parent(each.pid) in parents}
+            for tag, members in processes.items()
+        }
+        return {tag: members for tag, members in orphans.items() if members}
+
+    def _group_by_tag(self, listing: Iterable[tuple[int, int]]) -> dict[int | None, set[Orphan]]:
         now_s, orphans = read_clock_s(), dict[int | None, set[Orphan]]()
         former_tags = self._orphan_tags if now_s < self._listed_at_s + _MAX_TAG_AGE_S else {}
         self._orphan_tags, self._listed_at_s = {}, now_s
