@@ -22,3 +22,8 @@ there, but never another node's.
 
 **Tests.** In `tests/launch/test_steps.py`: `test_ranks_of_hydra_get_their_node_and_the_variables_of_the_script` and
 `test_no_rank_of_mpirun_gets_another_nodes_name`.
+
+**Open.** A `--once` script that reads `NODELEASE_NODE` gets an empty string, which an independent test reported. With the variable restored, all three ranks under
+the current `impi-rt` printed the first node's name, with and without `-genvall`, although its help calls the default environment "secondary". Its program
+reads `-genvexcl` only from the command line and from `mpiexec.conf` in the installation, the home directory or the working directory. So one of the two is wrong, and
+ranks that all write one node's file lose more. `test_script_of_a_run_with_once_gets_its_node` is expected to fail.

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from nodelease import Client
+from nodelease import Client, ConflictError
 from nodelease.verify.waiting import wait_until
 from tests.cluster.support import inject_fault
 from tests.launch.support import NODELEASE, TIMEOUT_S
@@ -45,3 +45,19 @@ def test_script_does_not_go_on_after_the_loss_of_a_steps_node(start_cluster, tmp
         run_id, name = start_step()
         client.release_urgent(run_id, [name])
         assert client.wait_for_urgent(run_id, timeout_s=TIMEOUT_S).state == "succeeded"
+
+
+@pytest.mark.slow
+def test_step_on_all_nodes_fails_after_the_loss_of_one(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(2, 1, replicas=1)
+    monkeypatch.chdir(tmp_path)
+    with Client(cluster.client_config_path) as client:
+        request = client.request_urgent(["sleep", "600"], nodes=2, deadline_s=TIMEOUT_S, walltime_s=600)
+        agents = [process for process in cluster.list_processes() if process.name == request.nodes[1]]
+        with inject_fault(cluster, agents, signal.SIGKILL):
+            pass
+        wait_until(lambda: client.get_urgent(request.id).ranks[1].state == "lost", TIMEOUT_S, "the loss")
+        access = client.get_urgent_access(request.id)
+        with pytest.raises(ConflictError, match=f"has lost 1 of its 2 nodes, such as {request.nodes[1]}"):
+            client.run_step(access, ["true"], all_nodes=True)
+        assert client.run_step(access, ["true"]).exit_code == 0

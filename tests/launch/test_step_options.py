@@ -33,6 +33,15 @@ def test_step_under_nohup_gets_no_sighup(client):
         assert process.wait(TIMEOUT_S) == 0
 
 
+def test_step_gets_what_its_script_has_exported_and_otherwise_its_nodes_tmpdir(client):
+    step = f"{NODELEASE} exec --node $(tail -n 1 $NODELEASE_HOSTFILE) -- printenv"
+    script = (
+        f"printenv TMPDIR; {step} TMPDIR; export HOME=/a TMPDIR=/b DISPLAY=:7; {step} HOME TMPDIR DISPLAY"
+    )
+    first_tmpdir, other_tmpdir, *values = run_script(client, script)[1].split()
+    assert first_tmpdir != other_tmpdir and values == ["/a", "/b", ":7"]
+
+
 def test_remote_shell_has_the_master_port_of_the_script(client):
     script = 'printenv MASTER_PORT; "$NODELEASE_RSH" $(tail -n 1 $NODELEASE_HOSTFILE) printenv MASTER_PORT'
     _, output = run_script(client, script, environment={"MASTER_PORT": "19500"})

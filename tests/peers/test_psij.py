@@ -16,7 +16,7 @@ from psij import (
     SubmitException,
 )
 
-from nodelease import Client
+from nodelease import Client, UnavailableError
 from nodelease.verify.waiting import wait_until
 from tests.documentation import find_code_block, run_script
 
@@ -98,3 +98,17 @@ def test_documented_example(cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("HOME", str(tmp_path))
     monkeypatch.setenv("NODELEASE_CONFIG", str(cluster.client_config_path))
     assert run_script(find_code_block("docs/integrations.md", "python", "import psij")) == "COMPLETED\n"
+
+
+def test_job_whose_answer_was_lost_can_be_submitted_again(executor, monkeypatch):
+    def lose_answer(*arguments, submit_job=Client.submit_job, **options):
+        submit_job(*arguments, **options)
+        raise UnavailableError("no answer")
+
+    job = Job(JobSpec("/bin/bash", ["-c", "echo ran >> runs"]))
+    with monkeypatch.context() as patch:
+        patch.setattr(Client, "submit_job", lose_answer)
+        with pytest.raises(SubmitException):
+            executor.submit(job)
+    executor.submit(job)
+    assert (job.wait(TIMEOUT).state, Path("runs").read_text()) == (JobState.COMPLETED, "ran\n")

@@ -152,6 +152,10 @@ def test_script_is_read_at_its_submission(client):
         ("#SBATCH --signal=USR1@1\ntrap 'exit 0' TERM; (srun -t 5 true) & wait", "cannot honor srun --time"),
         ("SLURM_DISTRIBUTION=cyclic srun true | cat", "--distribution='cyclic'"),
         ("srun -n1 true : -n1 true; true", "heterogeneous"),
+        (
+            "OPTION=--pty; rm -rf $NODELEASE_SCRIPT_DIRECTORY; srun $OPTION true; true",
+            "cannot honor srun --pty",
+        ),
         ("scontrol requeue 1; true", "not `requeue 1`"),
         ("scancel $SLURM_JOB_ID; true", "has no scancel"),
         ("#SBATCH --mem=100\nsrun --mem=101 true", "the step needs 101 MB a node, and the job has 100"),
@@ -164,6 +168,21 @@ def test_script_is_read_at_its_submission(client):
 def test_failure_names_its_cause_in_the_log(client, line, message):
     job, log = run_script(client, f"#!/bin/sh\n{line}\n")
     assert job.state == "failed" and message in log
+
+
+def test_srun_finds_files_and_variables_as_in_slurm_and_outlasts_a_cleanup(client):
+    Path("work").write_text("#!/bin/sh\necho $SLURMD_NODENAME $PBS_O_WORKDIR\n")
+    Path("work").chmod(0o755)
+    text = """#!/bin/sh
+#SBATCH -N 2
+export PBS_O_WORKDIR=scan
+tail -n 1 $NODELEASE_HOSTFILE > last
+rm -rf "$TMPDIR"/* "$TMPDIR"/.nodelease-script-*
+srun -w ./last work
+srun -N 1 -x ./last work
+"""
+    job, log = run_script(client, text)
+    assert (job.state, log.split()) == ("succeeded", [job.nodes[1], "scan", job.nodes[0], "scan"])
 
 
 def test_task_count_alone_selects_the_node_count(cluster, client):

@@ -49,8 +49,11 @@ def execute_inside_run(
     """Start a step from inside a request or a job, by default on all of its nodes, and wait for it."""
     import asyncio
 
+    from nodelease.launch.environment import list_script_names
     from nodelease.launch.step_client import fetch_own_access
 
+    if "ALL" in export.upper().replace(" ", "").split(","):
+        export = ",".join([export, *list_script_names()])
     _execute_step(
         asyncio.run(fetch_own_access()),
         create_command(command, working_directory, parse_assignments("--env", environment), export),

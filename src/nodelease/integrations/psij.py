@@ -4,7 +4,7 @@ import logging
 import math
 import re
 import shlex
-import tempfile
+import shutil
 import threading
 import time
 from collections.abc import Callable
@@ -83,13 +83,17 @@ class NodeleaseExecutor(psij.JobExecutor):
         """A bridge reads the script of a request from the file, and has done so before the answer."""
         client, spec = self._get_client(), job.spec
         launch_command = self._get_launcher(spec.launcher or "single").get_launch_command(job)
-        with tempfile.TemporaryDirectory(dir=self.config.work_directory) as directory:
-            path = Path(directory, re.sub(r"[^\w-]", "_", spec.name or "job")[:64])
+        directory = Path(self.config.work_directory, f"nodelease-{job.id}")  # A retry needs the same path.
+        directory.mkdir(0o700, exist_ok=True)
+        try:
+            path = directory / re.sub(r"[^\w-]", "_", spec.name or "job")[:64]
             path.write_text(_format_script(spec, launch_command))
             submit: Callable[..., Run] = (
                 client.request_urgent if "deadline_s" in options else client.submit_job
             )
             run = submit([str(path)], is_batch_script=True, **{"id": f"psij-{job.id}"} | options)
+        finally:
+            shutil.rmtree(directory)
         if run.state == "unknown":
             raise UnavailableError(run.reason or "")
         return run

@@ -1,6 +1,7 @@
 """The variables by which ranks, MPI libraries and other launchers find the run."""
 
 import os
+import re
 import sys
 
 from nodelease.gpus import GPU_VARIABLES, RELATIVE_VARIABLES, ROCR_VARIABLE, create_gpu_variables
@@ -31,6 +32,9 @@ _DEVICE_NAMES = (*GPU_VARIABLES, "NVIDIA_VISIBLE_DEVICES")
 # mpirun can copy its variables to all nodes, so the command of a run with `is_once` lacks these.
 NODE_IDENTITY_VARIABLES = ("NODELEASE_NODE", "NODELEASE_NODE_RANK")
 _DEFAULT_PREFIX = "NODELEASE_DEFAULT_"
+DEFAULT_TMPDIR_VARIABLE = f"{_DEFAULT_PREFIX}TMPDIR"
+# A submission omits these as its login's. In a run, only the account or the script has set them.
+_SCRIPT_NAME_PATTERN = re.compile(r"(PBS|LSB|SSH|XDG|DBUS)_\w*|DISPLAY|HOME|USER|LOGNAME|SHLVL")
 _HANDSHAKE_TIMEOUT_S = "600"  # After it, Open MPI 5 would continue as a singleton.
 
 
@@ -64,6 +68,14 @@ def get_changed_variables() -> dict[str, str]:
         names += _DEVICE_NAMES
     variables = {name: os.environ[name] for name in names if name in os.environ}
     return {name: value for name, value in variables.items() if os.getenv(_DEFAULT_PREFIX + name) != value}
+
+
+def list_script_names() -> list[str]:
+    """Return what "ALL" adds for a step from inside a run. Nodes keep their TMPDIR unless it has changed."""
+    names = list(filter(_SCRIPT_NAME_PATTERN.fullmatch, os.environ))
+    if (tmpdir := os.environ.get("TMPDIR")) and tmpdir != os.environ.get(DEFAULT_TMPDIR_VARIABLE, tmpdir):
+        names.append("TMPDIR")
+    return names
 
 
 def remove_default_devices(variables: dict[str, str]) -> dict[str, str]:

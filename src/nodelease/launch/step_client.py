@@ -70,6 +70,11 @@ def select_node_indices(access: RunAccess, node: str | None, *, all_nodes: bool)
         raise InvalidInputError(
             "$node and $all_nodes exclude each other; remove one", node=node, all_nodes=True
         )
+    if all_nodes and (names := access.lost_nodes):
+        raise ConflictError(
+            f"the run has lost {len(names)} of its {len(access.nodes)} nodes, such as {names[0]}, so a step "
+            "cannot run on all; name each remaining node instead"
+        )
     if node is None:
         indices = [index for index, address in enumerate(access.addresses) if address] or [0]
         return indices if all_nodes else indices[:1]

@@ -15,6 +15,7 @@ class RunAccess(Struct, frozen=True):
     addresses: list[str]  # The "host:launch_port" of each node; empty if the node can start no step.
     ranks_per_node: int = 1
     is_once: bool = False  # The run's command is on its first node only.
+    lost_nodes: tuple[str, ...] = ()  # Unlike a finished or a released node, these fail a step on all.
 
 
 class StepResult(Struct):

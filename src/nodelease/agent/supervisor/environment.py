@@ -11,6 +11,7 @@ from nodelease.agent.containment.private_directories import PrivateDirectories
 from nodelease.agent.containment.settings import NamespaceSettings
 from nodelease.agent.effects import StartProcess
 from nodelease.agent.supervisor.process_creation import EncodedVariables
+from nodelease.launch.environment import DEFAULT_TMPDIR_VARIABLE
 from nodelease.protocol.inheritance import RUN_NAMES_VARIABLE, Inheritance, unpack_variables
 from nodelease.protocol.message import Command
 
@@ -42,6 +43,8 @@ class Environments:
         key = (command.inheritance, tuple(command.environment), start.limits.slots if start.limits else 0)
         if (defaults := self._defaults.get(key)) is None:
             variables = self.account_variables | {"TMPDIR": self._tmpdir}
+            if not start.queue_id:
+                variables[DEFAULT_TMPDIR_VARIABLE] = self._tmpdir
             variables |= unpack_variables(command.inheritance) | self._settings.device_variables
             if (
                 start.limits

@@ -7,8 +7,8 @@ import signal
 import sys
 from collections.abc import Iterable, Mapping
 
-DIRECTORY_VARIABLE = "NODELEASE_SCRIPT_DIRECTORY"  # On the first node. Its parent is the run's TMPDIR.
-PID_FILE_NAME = "pid"  # In that directory, of the run's command.
+DIRECTORY_VARIABLE = "NODELEASE_SCRIPT_DIRECTORY"  # On the first node. It is in the run's TMPDIR.
+PID_VARIABLE = "NODELEASE_SCRIPT_PID"  # Of the run's command.
 
 _PATTERN_VARIABLES = {
     "A": ("SLURM_ARRAY_JOB_ID", "SLURM_JOB_ID"),
@@ -40,10 +40,9 @@ def abort_script(message: str) -> int:
     Inside a step only the caller fails.
     """
     print(message, file=sys.stderr, flush=True)
-    if directory := os.environ.get(DIRECTORY_VARIABLE):
+    if pid := os.environ.get(PID_VARIABLE):
         print("nodelease: the script is killed, so that it does not go on without this call", file=sys.stderr)
-        with open(os.path.join(directory, PID_FILE_NAME)) as file:
-            os.kill(int(file.read()), signal.SIGKILL)
+        os.kill(int(pid), signal.SIGKILL)
     return 1
 
 

@@ -12,7 +12,7 @@ from pathlib import Path
 from nodelease.integrations.sbatch import step_table
 from nodelease.integrations.sbatch.environment import (
     DIRECTORY_VARIABLE,
-    PID_FILE_NAME,
+    PID_VARIABLE,
     expand_file_pattern,
     format_counts,
     open_output_file,
@@ -35,13 +35,13 @@ def main() -> int:
         print(f"nodelease: --mem needs {launch.memory_mb} MB, and this node has {memory_mb}", file=sys.stderr)
         return 1
     try:
-        directory = Path(tempfile.mkdtemp(prefix="nodelease-script-"))
-        (directory / PID_FILE_NAME).write_text(str(os.getpid()))
+        directory = Path(tempfile.mkdtemp(prefix=".nodelease-script-"))  # `rm -r "$TMPDIR"/*` spares it.
         script_path = directory / "slurm_script"
         script_path.write_bytes(launch.content)
         script_path.chmod(0o700)
         argv[launch.interpreter_length] = str(script_path)
         os.environ.update(_create_variables(launch) | {DIRECTORY_VARIABLE: str(directory)})
+        os.environ[PID_VARIABLE] = str(os.getpid())
         os.environ["PATH"] = f"{_PROGRAM_DIRECTORY}:{os.environ.get('PATH', os.defpath)}"
         if re.search(r" (-[a-z]*l|--login)", " ".join(argv[: launch.interpreter_length])):
             _restore_path_after_profile(directory)

@@ -5,6 +5,7 @@ import math
 import os
 import re
 import resource
+import shutil
 import sys
 from pathlib import Path
 
@@ -22,7 +23,7 @@ from nodelease.integrations.sbatch.environment import (
 )
 from nodelease.integrations.sbatch.step_table import Share, Usage
 from nodelease.launch import foreground
-from nodelease.launch.environment import MPI_VARIABLE, STEP_GPUS_VARIABLE
+from nodelease.launch.environment import MPI_VARIABLE, STEP_GPUS_VARIABLE, list_script_names
 from nodelease.launch.layout import expand_node_list
 from nodelease.launch.messages import StartSlurmStep
 from nodelease.launch.step_client import StepClient, fetch_own_access, select_node_indices
@@ -100,8 +101,10 @@ class _Placement:
         return self._gpu_count > 0 and self._gpu_counts[0] is not None
 
     def _parse_node_list(self, name: str, access: RunAccess) -> list[str]:
+        if "/" in (text := self._options.get(name, "")):  # A file, as in Slurm.
+            text = ",".join(re.findall(r"\S*[^\s,]", re.sub(r"#.*", "", Path(text).read_text())))
         try:
-            names = list(dict.fromkeys(expand_node_list(self._options.get(name, ""))))
+            names = list(dict.fromkeys(expand_node_list(text)))
         except ValueError:
             raise InvalidInputError(f"--{name}={self._options[name]!r} is not a host list") from None
         for node in names if name == "nodelist" else ():
@@ -249,18 +252,14 @@ def _create_step_variables(
     return variables
 
 
-def _create_command(
-    argv: list[str], options: Options, variables: dict[str, str], directory: Path | None
-) -> Command:
+def _create_command(argv: list[str], options: Options, variables: dict[str, str]) -> Command:
     names, assignments = slurm_options.parse_export(options)
-    # "ALL" omits these as a submitter's. Each node keeps its own TMPDIR, unless the script has changed it.
-    local_names = {"HOME", "USER", "LOGNAME", "SHLVL"}
-    if directory is not None and os.environ.get("TMPDIR") != str(directory.parent):
-        local_names.add("TMPDIR")
-    exported_names = os.environ.keys() & (local_names if names is None else names)
-    inheritance = capture_inheritance([*exported_names, *(["ALL"] if names is None else [])] or "NONE")
-    working_directory = resolve_directory(options.get("chdir"))
-    return Command(tuple(argv), working_directory, variables | assignments, inheritance=inheritance)
+    export = ["ALL", *list_script_names()] if names is None else sorted(os.environ.keys() & names)
+    directory, program = resolve_directory(options.get("chdir")), argv[0]
+    if "/" not in program and not shutil.which(program) and shutil.which(program, path=directory):
+        program = f"./{program}"  # Slurm searches the working directory last.
+    inheritance = capture_inheritance(export or "NONE")
+    return Command((program, *argv[1:]), directory, variables | assignments, inheritance=inheritance)
 
 
 def _redirect_input(options: Options, variables: dict[str, str]) -> bool:
@@ -278,13 +277,16 @@ def _run_step(options: Options, argv: list[str]) -> int:
     access = asyncio.run(fetch_own_access())
     placement = _Placement(options, access)
     if directory := Path(text) if (text := os.environ.get(DIRECTORY_VARIABLE)) else None:
-        step_id, shares = step_table.add_step(
-            directory, placement.select_shares, is_overlapping="overlap" in options
-        )
+        try:
+            step_id, shares = step_table.add_step(
+                directory, placement.select_shares, is_overlapping="overlap" in options
+            )
+        except OSError as error:  # Slurm would have started the step.
+            return abort_script(f"srun: error: cannot record the step: {error}")
     else:  # Inside a step, whose share it uses.
         step_id, shares = int(os.environ.get("SLURM_STEP_ID", 0)), placement.select_shares(Usage([])) or []
     variables = _create_step_variables(options, placement, step_id, shares)
-    command = _create_command(argv, options, variables, directory)
+    command = _create_command(argv, options, variables)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     client = _SlurmStepClient(
         access, [share.node for share in shares], placement.task_counts, options, variables

@@ -75,6 +75,7 @@ def add_step(
 @contextlib.contextmanager
 def _lock_table(directory: Path) -> Iterator[int]:
     """Yield the descriptor of the lock file, whose size is the number of steps so far."""
+    os.makedirs(directory, 0o700, exist_ok=True)
     with open(directory / "steps", "ab") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         yield file.fileno()

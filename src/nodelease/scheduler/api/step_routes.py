@@ -19,6 +19,12 @@ async def get_run_access(call: Call) -> RunAccess:
         raise ConflictError(f"{run.owner} is {state}; a step needs a running command")
     nodes = call.scheduler.ledger.nodes
     addresses = [format_launch_address(nodes[name]) if name in run.ranks else "" for name in record.nodes]
+    lost_nodes = tuple(
+        record.nodes[index]
+        for index, state in enumerate(record.rank_states)
+        if state in ("lost", "not_started") and index not in record.released_ranks
+    )
+    spec = record.spec
     return RunAccess(
-        derive_run_secret(run), record.nodes, addresses, record.spec.ranks_per_node, record.spec.is_once
+        derive_run_secret(run), record.nodes, addresses, spec.ranks_per_node, spec.is_once, lost_nodes
     )
