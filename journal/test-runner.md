@@ -92,5 +92,5 @@ three failures on 1,000 nodes. The source then got two fixes, for the first row 
 | The fourth cluster | The harness listed a pilot that exited before its fault | The harness skips such a pilot |
 | Apptainer, in one of seven checks | A submission was `unavailable`, because the check of its result directory took over 5 s in the emulated guest | Open, and not traced further |
 | A transfer through an unprivileged bridge repeated 12 tasks, where 10 are allowed. The gate passed | One node was emptied needlessly, as in the first run | Open, and not traced. It is too rare for a strict expected failure |
-| 1 of 2,000 fresh seeds of the oracle, 3138998792 | A reservation is accepted although a pilot's minimum keeps the only node outside a maintenance window | A known issue |
+| 1 of 2,000 fresh seeds of the oracle, 3138998792 | A reservation is accepted although a pilot's minimum keeps the only node outside a maintenance window | [Fixed](bugs/reservation-counts-node-that-a-minimum-keeps.md) |
 | 1 of 1,500 fresh seeds of the simulator, 2505146921 | An urgent resize replaced a lost node. It made a healthy node reclaimable as its surplus, and then the lost one too | Fixed: the lost nodes come first |

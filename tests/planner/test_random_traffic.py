@@ -71,6 +71,8 @@ REGRESSION_SEEDS = {
     "job_fits_on_the_nodes_of_one_that_is_queued_again": 2000001869,
     "resize_keeps_a_node_that_a_pending_request_needs": 2471000391,
     "windows_at_different_times_of_a_reservation": 1471001238,
+    "minimum_moves_onto_a_reserved_node_in_a_window": 3138998792,
+    "resize_waits_for_its_own_disconnected_node": 3000000476,
     "alternating_plans": 69185,
     "overbooked_reservation": 28360,
     "displaced_by_a_reservation": 24313,
@@ -139,7 +141,6 @@ OPEN_SEEDS = {
     1471001458: "needless_delay",
     1472000257: "needless_delay",
     3471001290: "dry_run",
-    3138998792: "reservation_broken",
 }
 
 

@@ -31,7 +31,12 @@ class ChargedTimeline(Timeline):
         self._lifts: dict[str, tuple[str, float]] = {}  # The request, and its latest end.
         self._credits: dict[str, dict[Pool, dict[float, int]]] = defaultdict(dict)
         self._stale_pools: dict[str, dict[Pool, None]] = {}  # Their credits are updated at the next read.
-        super().__init__(ledger, partition, is_urgent=is_urgent, end_times_s=end_times_s)
+        reservations = [
+            each for user_reservations in self.charges.reservations.values() for each in user_reservations
+        ]
+        super().__init__(
+            ledger, partition, is_urgent=is_urgent, end_times_s=end_times_s, reservations=reservations
+        )
 
     @functools.cached_property
     def _running_requests(self) -> dict[str, list[tuple[str, float, PoolCounts]]]:

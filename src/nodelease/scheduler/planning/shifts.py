@@ -54,6 +54,8 @@ class ShiftableTimeline(ChargedTimeline):
                 self.shift_step_count += 1
                 if (kept_count := held_count - allowance.get(source, 0)) <= 0:
                     break
+                if target in self._closing_pools and source not in self._closing_pools:
+                    continue
                 if allowance[target] and target.health == "usable" and target not in excluded_pools:
                     apply = functools.partial(self._shift_floor, pilot, source, target)
                     end_time_s = min(pilot.end_time_s, target.maintenance_time_s)

@@ -7,7 +7,7 @@ import math
 import sys
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from nodelease.scheduler.entities import Node, Pilot
 from nodelease.scheduler.ledger import Ledger
@@ -37,13 +37,25 @@ class Timeline:
     """
 
     def __init__(
-        self, ledger: Ledger, partition: Partition, *, is_urgent: bool, end_times_s: Mapping[str, float] = {}
+        self,
+        ledger: Ledger,
+        partition: Partition,
+        *,
+        is_urgent: bool,
+        end_times_s: Mapping[str, float] = {},
+        reservations: Collection[Demand] = (),
     ) -> None:
         self.partition, self.is_urgent = partition, is_urgent
         self._ledger, self._end_times_s = ledger, end_times_s
         groups = ledger.availability.groups
         totals = ledger.availability.all_nodes.count_by_pool(partition)
         self.totals = {pool: totals[pool] for pool in sorted(totals, key=lambda pool: pool.contention)}
+        # A floor there would move to the pilot's other nodes in the window, when a reservation may need them.
+        self._closing_pools = [
+            pool
+            for pool in totals
+            if pool.windows and not all(pool.is_open(r.start_time_s, r.duration_s) for r in reservations)
+        ]
         self.unowned_counts = ledger.availability.unowned_counter.count_by_pool(partition)
         for group, nodes in () if is_urgent else (*groups["clean"].items(), *groups["emptying"].items()):
             if group.end_time_s == -math.inf and group.preferred_pilot is not None:
@@ -98,8 +110,10 @@ class Timeline:
         return self._count_reclaimable_nodes(pilot) if allowance is None else allowance
 
     def _list_useless_pools(self, pilot: Pilot, counts: PoolCounts) -> list[Pool]:
-        """Return the pools in which none of the pilot's tasks fits. Urgent requests disregard that."""
-        if self.is_urgent or not pilot.required_sizes or len(counts) == 1:
+        """Return the last choices for its floor: where none of its tasks fits, unless with `is_urgent`."""
+        if self.is_urgent:
+            return self._closing_pools
+        if not pilot.required_sizes or len(counts) == 1:
             return []
         index = self.partition.constraints.get(create_growth_demand(pilot).constraints)
         return [pool for pool in counts if index is not None and not pool.matches[index]]
@@ -250,7 +264,8 @@ class Timeline:
         }
         if (run := self._ledger.runs.get(demand.id)) and run.pilot:  # A resize needs further nodes.
             nodes = (node for request in run.pilot.requests.values() for node in request.nodes.values())
-            totals = Counter(totals) - self._count_by_pool(nodes)
+            # It lacks its quarantined nodes, which count again once they rejoin.
+            totals = Counter(totals) - self._count_by_pool(node for node in nodes if node.quarantine is None)
         return max(
             (sum(counts.values()) for counts in self.partition.split_by_label(demand, totals)), default=0
         )
