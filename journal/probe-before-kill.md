@@ -49,8 +49,12 @@ reports nothing where that is uncertain. It agreed with `--list` on all 1,180 dy
 | pyelftools 0.33, the parsing alone | 5 ms | 75 to 98 ms | It doubles a first request's latency for such a program. Its import takes 16 ms and 3 MB in each agent, and the caller sets no limit on what it reads of a user's file |
 | **`elf_files.py`, with the search** | 0.4 ms | 6 ms | Chosen. It reads six kinds of record, with limits. With its cache, 0.2 and 3 ms |
 
-**A faulty node is quarantined, not drained,** because a drain kills its tasks. The command is a user's, so it takes two able nodes
-for each faulty one, and at most 5% of the cluster leave service.
+**A failed check excludes the node for that request alone.** The first design quarantined it, and [one user's command then took nodes from others](bugs/failed-program-check-is-not-a-constraint.md).
+The ids of a node's failed checks are a part of its kind, and a request's constraints get its check's id at the first failure. A request without
+failures therefore plans with the same cached partition as before. The kinds change only after the verdict, because a misspelled program would change each twice.
+
+**A survey follows the first failure.** It asks 8 nodes for each failure so far and at most 5,000 at once, the idle ones first, until as many have passed as
+the request names. Asking all nodes at once would make one bad mount cost every request a message to each node.
 
 **`granted` waits for every rank,** except those whose nodes are quarantined after the commit. Late starts move the end time once,
 after the last start, where each used to send a Grant to every node.
@@ -78,7 +82,7 @@ A separate review looked for kills without a beneficiary, also with 900 random r
   killed". That also undid the argument for [dropping the quorum read](quorum-check.md). The change now waits for the answers, like a fence.
 - A new leader took every stored node of a handoff with victims for able, but idle nodes are stored before they answer. So it granted a node whose lookup
   hung. It now asks each again, which costs one round trip after a failover.
-- An advance notice asks its idle nodes only 10 s before its start. With a longer notice period, 5 of the 900 signalled tasks and were refused. That is open.
+- An advance notice asked its idle nodes only 10 s before its start. With a longer notice period, 5 of the 900 signalled tasks and were refused. It now asks them before any signal.
 
 One window remains, as it did with the quorum read: if the store fails between the request's commit and the fence's, the fence can commit after the deadline.
 

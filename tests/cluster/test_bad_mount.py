@@ -1,4 +1,4 @@
-"""An idle node whose mount is absent or hung fails no request, and is out of service meanwhile."""
+"""An idle node whose mount is absent or hung fails no request, and `status` names it meanwhile."""
 
 import pytest
 
@@ -38,15 +38,15 @@ def test_requests_avoid_the_node_until_its_mount_works(
             assert client.wait_for_urgent(answer.id, timeout_s=60).state == "succeeded"
             return answer.nodes
 
-        def get_node():
-            return next(node for node in client.list_nodes() if node.name == FAULTY_NODE)
+        def has_warning():
+            return any(
+                FAULTY_NODE in warning and cause in warning for warning in client.get_status().warnings
+            )
 
         wait_until(lambda: client.get_status().node_counts == {"free": 4}, 60, "the nodes")
         first_answer = client.request_urgent(["true"], nodes=4, min_nodes=3, deadline_s=120, walltime_s=60)
         assert sorted(first_answer.nodes) == ["node0002", "node0003", "node0004"]
-        wait_until(lambda: cause in (get_node().reason or ""), 60, "the node's quarantine")
-        assert any(FAULTY_NODE in warning and cause in warning for warning in client.get_status().warnings)
+        wait_until(has_warning, 60, "the warning")
         assert FAULTY_NODE not in run_request(3)
         marker_path.unlink()
-        wait_until(lambda: get_node().state == "free", 60, "the node's return")
-        assert FAULTY_NODE in run_request(4)
+        assert FAULTY_NODE in run_request(4) and not has_warning()

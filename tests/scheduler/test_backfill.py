@@ -27,6 +27,25 @@ def test_short_job_backfills_and_long_job_waits():
     assert cluster.get_run(big_job).reserved_nodes == ["n00", "n01", "n02", "n03"]
 
 
+@pytest.mark.parametrize(("request_s", "is_kept"), [(3, True), (40, False)])
+def test_job_that_loses_a_node_to_a_request_keeps_the_others_for_a_grace(request_s, is_kept):
+    cluster = Cluster(10, lends_nodes=False, reclaim_grace_s=30)
+    cluster.start_pilot("a", 1, max_nodes=10)
+    for agent in cluster.agents.values():
+        agent.has_unkillable_process = True  # Until the request has arrived.
+    job_id = cluster.submit_job(8, 600)
+    request_id = cluster.request_urgent(2, walltime_s=600)
+    for name, agent in cluster.agents.items():
+        agent.has_unkillable_process = False
+        cluster.send_report(name)
+    cluster.advance_time(request_s)
+    assert (cluster.get_run(job_id).state, cluster.get_run(request_id).state) == ("queued", "running")
+    assert len(cluster.list_nodes_of("pilot:a")) == (2 if is_kept else 8)
+    cluster.finish_run(request_id)
+    cluster.advance_time(3)
+    assert cluster.get_run(job_id).state == "running"
+
+
 def test_higher_priority_starts_first():
     cluster = Cluster(2)
     cluster.submit_job(2, 10)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.scheduler.test_supervision import SupervisedCluster
+from tests.scheduler.test_supervision import RankAgent, SupervisedCluster
 
 
 def request_beside_a_stopping_agent():
@@ -18,6 +18,34 @@ def test_request_without_the_start_of_one_rank_is_not_granted_on_that_node():
     request, first_nodes = request_beside_a_stopping_agent()
     assert "n00" in first_nodes
     assert request.status == "unavailable" or "n00" not in request.nodes
+
+
+@pytest.mark.parametrize("fields", [{}, {"is_once": True}, {"restarts": 1}])
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_request_whose_ranks_are_all_lost_before_their_start_is_not_granted(node_count, fields):
+    cluster = SupervisedCluster(node_count)
+    for agent in cluster.agents.values():
+        agent.is_muted_from_grant = True
+    run_id, nodes = cluster.start_run("urgent", node_count, deadline_s=30, **fields)
+    for name in nodes:
+        cluster.agents[name] = RankAgent("boot2")
+        cluster.agents[name].is_muted_from_grant = True
+        cluster.connect_agent(name)
+        cluster.send_report(name)
+    cluster.run_for(1)
+    assert cluster.get_run(run_id).status == ("pending" if "restarts" in fields else "unavailable")
+    cluster.elect_leader()
+    assert cluster.get_run(run_id).status != "granted"
+
+
+def test_request_is_granted_once_its_restart_runs():
+    cluster = SupervisedCluster(1)
+    cluster.agents["n00"].is_muted_from_grant = True
+    run_id, _ = cluster.start_run("urgent", 1, deadline_s=30, restarts=1)
+    cluster.agents["n00"] = RankAgent("boot2")
+    cluster.connect_agent("n00")
+    cluster.run_for(1)
+    assert (cluster.get_run(run_id).status, cluster.get_run(run_id).restart_count) == ("granted", 1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the nodes of a committed grant are final")

@@ -1,9 +1,12 @@
 """An urgent request asks its nodes whether they can run its command, before it reclaims any."""
 
 import pytest
+from msgspec.structs import replace
 
+from nodelease.protocol.allocation import Propose
 from nodelease.protocol.node import ProgramAnswer
 from nodelease.protocol.resources import NodeSelection, Principal, UrgentSpec
+from nodelease.scheduler.handoff import apply_proposal
 from tests.scheduler.harness import COMMAND, Cluster
 
 ERROR = "program='true' does not exist"
@@ -38,6 +41,10 @@ def send_answer(cluster, run, name, error, **fields):
     cluster.scheduler.handle_agent_message(name, answer, cluster.now_s)
 
 
+def has_warning(cluster, name):
+    return any(name in warning and ERROR in warning for warning in cluster.view._iterate_warnings())
+
+
 def get_node(cluster, name):
     return cluster.view.find_node(name)
 
@@ -55,7 +62,7 @@ def test_program_that_no_node_has_is_rejected(silent_name, nodes, busy_count, fi
     cluster.advance_time(30)
     ledger = cluster.scheduler.ledger
     assert list_reclaimed_names(cluster) == []
-    assert not any(node.start_fault for node in ledger.nodes.values())
+    assert not ledger.lookup_faults
     assert not (ledger.runs or ledger.handoffs or ledger.program_checks)
     assert not [key for key in cluster.store if "runs/" in key]
 
@@ -85,7 +92,7 @@ def test_first_node_without_the_program_does_not_reject_a_request_that_slower_no
 
 @pytest.mark.parametrize("nodes", [1, 6])
 @pytest.mark.parametrize("error", [ERROR, None])
-def test_node_that_cannot_run_the_command_keeps_its_tasks_and_leaves_service_until_it_can(error, nodes):
+def test_node_that_cannot_run_the_command_keeps_its_tasks_and_is_reported_until_it_can(error, nodes):
     cluster = create_cluster(errors={0: error})
     run = submit_request(cluster, nodes)
     cluster.advance_time(0.011)
@@ -94,37 +101,96 @@ def test_node_that_cannot_run_the_command_keeps_its_tasks_and_leaves_service_unt
     if error is None:
         send_answer(cluster, run, "n00", ERROR, is_pending=True)
     cluster.advance_time(100)
-    cluster.send_report("n00")
-    node = get_node(cluster, "n00")
-    assert (node.state, node.owner, ERROR in node.reason) == ("quarantined", "pilot:a", True)
-    assert [warning for warning in cluster.view._iterate_warnings() if "n00" in warning and ERROR in warning]
+    assert (get_node(cluster, "n00").state, get_node(cluster, "n00").owner) == ("owned", "pilot:a")
+    assert has_warning(cluster, "n00") and not cluster.scheduler.ledger.program_checks
+    assert len(cluster.scheduler.ledger.availability.all_nodes.by_kind) == 1
     cluster.agents["n00"].program_error = ""
-    cluster.advance_time(31)
-    assert get_node(cluster, "n00").state == "owned"
-    cluster.advance_time(30)
-    assert not cluster.scheduler.ledger.program_checks
+    submit_request(cluster, 20, id="u2")
+    cluster.advance_time(1)
+    assert cluster.get_run("u2").status == "granted" and not has_warning(cluster, "n00")
 
 
 @pytest.mark.parametrize("is_resumed", [False, True])
-def test_fault_ends_by_its_expiry_or_a_resumption(is_resumed):
+def test_warning_ends_by_its_expiry_or_a_resumption(is_resumed):
     cluster = create_cluster(errors={0: ERROR})
     submit_request(cluster, 6)
     cluster.advance_time(1)
-    assert get_node(cluster, "n00").state == "quarantined"
+    assert has_warning(cluster, "n00")
     if is_resumed:
         cluster.scheduler.resume_nodes(NodeSelection(nodes=["n00"]), cluster.now_s)
-    cluster.advance_time(30 if is_resumed else cluster.config.policy.fault_exclusion_s)
-    assert get_node(cluster, "n00").state == "owned"
+    cluster.advance_time(0 if is_resumed else cluster.config.policy.fault_exclusion_s)
+    assert not has_warning(cluster, "n00")
 
 
-@pytest.mark.parametrize(("unable_count", "expected_count"), [(4, 2), (20, 0)])
-def test_command_takes_few_nodes_out_of_service_and_none_if_many_lack_it(unable_count, expected_count):
+@pytest.mark.parametrize("unable_count", [1, 4, 20])
+def test_command_takes_no_node_from_other_requests(unable_count):
     cluster = create_cluster(40, 40, dict.fromkeys(range(0, 2 * unable_count, 2), ERROR))
     submit_request(cluster, 15)
     cluster.advance_time(1)
     assert cluster.get_run("u").status == "granted"
     assert not any(cluster.agents[name].program_error for name in list_reclaimed_names(cluster))
-    assert len(cluster.scheduler.ledger.quarantined_nodes) == expected_count
+    assert cluster.get_run(cluster.request_urgent(25, grace_s=0, deadline_s=5)).status == "granted"
+
+
+@pytest.mark.parametrize("busy_count", [0, 99])
+@pytest.mark.parametrize("able_index", [0, 50, 98])
+def test_request_finds_the_only_node_that_can_run_it(busy_count, able_index):
+    cluster = create_cluster(99, busy_count, dict.fromkeys(set(range(99)) - {able_index}, ERROR))
+    check = submit_request(cluster, 1).program_check
+    cluster.advance_time(0.1)
+    assert check.rejection is None and cluster.get_run("u").nodes == [f"n{able_index:02d}"]
+
+
+@pytest.mark.parametrize("busy_count", [0, 30])
+@pytest.mark.parametrize("nodes", [16, 28, 30])
+def test_request_that_too_few_nodes_can_run_is_refused_at_once_with_their_count(busy_count, nodes):
+    cluster = create_cluster(30, busy_count, dict.fromkeys(range(0, 30, 2), ERROR))
+    spec = UrgentSpec(id="u", nodes=nodes, command=COMMAND, deadline_s=30, walltime_s=60)
+    check = cluster.scheduler.check_program(spec, "user", cluster.now_s)
+    cluster.advance_time(0)
+    estimate = cluster.scheduler.estimate_urgent(spec, "user", cluster.now_s, check)
+    assert (estimate.is_feasible, estimate.secured_node_count) == (False, 15) and ERROR in estimate.reason
+    submit_request(cluster, nodes, deadline_s=30)
+    cluster.advance_time(0.1)
+    request = cluster.get_run("u")
+    assert (request.status, request.secured_node_count, list_reclaimed_names(cluster)) == (
+        "refused",
+        15,
+        [],
+    )
+
+
+def test_same_label_leaves_a_rack_that_cannot_run_the_command():
+    cluster = Cluster(8)
+    for index, agent in enumerate(cluster.agents.values()):
+        agent.boot_id, agent.description = (
+            "boot2",
+            replace(agent.description, labels={"rack": "ab"[index // 4]}),
+        )
+    cluster.elect_leader()
+    for unable_indices in (range(4), range(4, 8)):
+        for index, agent in enumerate(cluster.agents.values()):
+            agent.program_error = ERROR if index in unable_indices else ""
+        run = submit_request(cluster, 3, id=f"u{unable_indices[0]}", same_label="rack", walltime_s=1)
+        cluster.advance_time(0.1)
+        assert len(run.record.nodes) == 3 and not any(
+            cluster.agents[n].program_error for n in run.record.nodes
+        )
+        cluster.advance_time(10)
+
+
+@pytest.mark.parametrize("error", [ERROR, None])
+def test_proposal_of_a_node_that_has_not_passed_is_accepted_only_once(error):
+    cluster = create_cluster(3, 3, {1: error, 2: error})
+    submit_request(cluster, 1, start_after_s=100, deadline_s=200)
+    ledger = cluster.scheduler.ledger
+    for _ in range(10):
+        cluster.advance_time(1)
+        apply_proposal(ledger, ledger.pilots["a"], Propose({"n00": "n02"}))
+        ledger.request_plan()
+    assert sum(event.kind == "swapped" for event in ledger.events) == 1
+    cluster.advance_time(100)
+    assert cluster.get_run("u").nodes == ["n00"]
 
 
 @pytest.mark.parametrize("error", [ERROR, None])
@@ -142,6 +208,29 @@ def test_request_with_a_minimum_starts_at_once_on_the_able_nodes():
     submit_request(cluster, 20, min_nodes=5)
     cluster.advance_time(0)
     assert cluster.get_run("u").nodes == list(cluster.agents)[10:]
+
+
+def test_request_with_a_minimum_does_not_wait_for_a_node_whose_lookup_hangs():
+    cluster = create_cluster(4, 0, {0: None})
+    run = submit_request(cluster, 4, min_nodes=3, deadline_s=120)
+    cluster.advance_time(2)
+    send_answer(cluster, run, "n00", ERROR, is_pending=True)
+    cluster.advance_time(0)
+    assert run.record.nodes == ["n01", "n02", "n03"]
+
+
+@pytest.mark.parametrize(("last_error", "expected_status"), [("", "granted"), (ERROR, "refused")])
+def test_request_that_needs_a_hung_node_waits_for_it_and_books_no_other(last_error, expected_status):
+    cluster = create_cluster(4, 0, {0: None})
+    run = submit_request(cluster, 4, deadline_s=120)
+    cluster.advance_time(2)
+    send_answer(cluster, run, "n00", ERROR, is_pending=True)
+    other_id = cluster.request_urgent(4, deadline_s=5, walltime_s=600)
+    assert (cluster.get_run("u").status, cluster.get_run(other_id).status) == ("pending", "granted")
+    cluster.finish_run(other_id)
+    cluster.agents["n00"].program_error = last_error
+    cluster.advance_time(5)
+    assert cluster.get_run("u").status == expected_status
 
 
 @pytest.mark.parametrize("busy_count", [0, 20])

@@ -381,9 +381,14 @@ class Scheduler:
         submissions.validate_urgent_spec(spec)
         return program_checks.start_check(self._set_time(now_s), spec, user, None)
 
-    def estimate_urgent(self, spec: UrgentSpec, user: str, now_s: float) -> UrgentEstimate:
+    def estimate_urgent(
+        self, spec: UrgentSpec, user: str, now_s: float, check: ProgramCheck | None = None
+    ) -> UrgentEstimate:
+        """The estimate omits the nodes that have failed `check`, which is the result of `check_program`."""
         ledger = self._set_time(now_s)
-        return refusals.estimate_request(ledger, submissions.create_urgent_run(ledger, spec, user))
+        run = submissions.create_urgent_run(ledger, spec, user)
+        run.program_check = check
+        return refusals.estimate_request(ledger, run)
 
     def submit_job(
         self,

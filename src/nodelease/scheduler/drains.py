@@ -66,7 +66,7 @@ def resume_nodes(ledger: Ledger, selection: NodeSelection) -> list[Node]:
         ledger.record_event("resumed", None, resumed_nodes)
     for node in nodes:
         _resume_node(ledger, node)
-        ledger.clear_start_fault(node)
+        ledger.lookup_faults.pop(node, None)
         for pilot in avoiding_pilots:
             pilot.avoided_until_s.pop(node.name, None)
     return nodes

@@ -36,7 +36,6 @@ class Node:
     may_rejoin: bool = False  # Its quarantine is younger than `REJOIN_WAIT_S`.
     drain: Drain | None = None
     preferred_pilot: str | None = None  # The pilot that lost it, to which it is offered first.
-    start_fault: Quarantine | None = None  # It replaces no other quarantine, and outlasts each.
     # What the plan has decided:
     demand_id: str | None = None  # Of the handoff that has the node.
     offer: "OpenOffer | None" = None
@@ -257,8 +256,8 @@ class ProgramCheck:
     able_nodes: set[Node] = field(default_factory=set)
     errors: dict[Node, str] = field(default_factory=dict)
     hung_nodes: dict[Node, str] = field(default_factory=dict)  # Their lookup blocks, and may yet succeed.
-    faulty_nodes: dict[Node, Quarantine] = field(default_factory=dict)  # It has taken them out of service.
-    has_sample: bool = False
+    excludes_nodes: bool = False  # The planner knows `failed_nodes`.
+    is_surveying: bool = False
     is_first_call_waiting: bool = False  # The call that has submitted `run` is not answered before the next.
     is_decided: bool = False
     rejection: str | None = None  # The error for that call, or for the dry run.
@@ -266,6 +265,10 @@ class ProgramCheck:
     @property
     def topic(self) -> str:
         return self.run.owner if self.run else f"program_check/{self.query.id}"
+
+    @property
+    def failed_nodes(self) -> list[Node]:
+        return list(self.errors | self.hung_nodes)
 
     def describe_error(self) -> str:
         name, error = min((node.name, error) for node, error in (self.errors or self.hung_nodes).items())

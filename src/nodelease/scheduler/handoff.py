@@ -306,9 +306,10 @@ def apply_proposal(ledger: Ledger, pilot: Pilot, proposal: Propose) -> None:
         node, replacement = pilot.nodes.get(name), pilot.nodes.get(replacement_name)
         if node is None or replacement is None or not isinstance(state := node.state, Reclaiming):
             continue
-        assignment = ledger.handoffs[state.cause].assignment
+        handoff = ledger.handoffs[state.cause]
         if (
-            assignment is not None
+            (assignment := handoff.assignment) is not None
+            and (replacement not in handoff.overdue_times_s or handoff.has_late_answer(replacement))
             and isinstance(replacement.state, Owned)
             and (replacement.demand_id, replacement.loan, replacement.state.request) == (None, None, None)
             and replacement.is_usable

@@ -1,7 +1,7 @@
 """What the leader knows of one handoff: the plan's assignment, and which of its nodes have answered."""
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -35,6 +35,7 @@ class Handoff:
     deferred_victims: dict[Node, float] = field(default_factory=dict)
     deferred_waste_slot_s: float = 0.0
     spared_count: int = 0  # The most confirmed nodes that it has had while they did not suffice.
+    last_signal_time_s: float = -math.inf  # When it last fenced a pilot's node.
     first_question_time_s: float = -math.inf  # Of the search for nodes that answer.
     progress_time_s: float = -math.inf
     report_request_step: int = -1  # The step whose output carries the latest question.
@@ -76,16 +77,7 @@ class Handoff:
 
     def list_overdue_nodes(self) -> list[Node]:
         """Return the nodes that the plan takes only if it has no others."""
-        return [
-            node
-            for node in self.overdue_times_s
-            if not self.has_late_answer(node) and node not in self.unable_nodes
-        ]
-
-    @property
-    def unable_nodes(self) -> Collection[Node]:
-        """The nodes that cannot run the command, which the plan never takes."""
-        return self.program_check.errors if self.program_check else ()
+        return [node for node in self.overdue_times_s if not self.has_late_answer(node)]
 
     def withhold_node(self, node: Node) -> None:
         if node.drain is None and node not in self.unconfirmed_nodes:

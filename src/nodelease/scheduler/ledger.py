@@ -14,7 +14,7 @@ from typing import cast
 from nodelease.config import SiteConfig
 from nodelease.protocol.identifiers import get_generation_base
 from nodelease.protocol.message import Message
-from nodelease.protocol.node import NodeSize, Probe, SchedulerToAgent
+from nodelease.protocol.node import NodeSize, Probe, ProgramQuery, SchedulerToAgent
 from nodelease.protocol.resources import Charge, Work
 from nodelease.scheduler.accounting.state import Account, Accounting
 from nodelease.scheduler.agents.liveness import AgentLiveness
@@ -140,6 +140,8 @@ class Ledger:
         self.liveness = AgentLiveness(node_index.awaited_names, now_s)
         self.quarantined_nodes: dict[Node, None] = {}
         self.program_checks: dict[int, ProgramCheck] = {}  # By query id.
+        # The latest query that each node has failed although others passed, with a warning for `status`.
+        self.lookup_faults: dict[Node, tuple[ProgramQuery, str]] = {}
         self.query_ids = itertools.count(int(now_s * 1e6))  # Above those of earlier terms.
         self._rejoin_deadlines_s: OrderedDict[Node, float] = OrderedDict()  # The earliest first.
         self._load_records(records, node_index)
@@ -576,11 +578,6 @@ class Ledger:
             pilot.unsent_names[node.name] = None
             if node.state.request and any(not run.record.nodes for run in pilot.requests.values()):
                 self.outbox.pilots[pilot] = None  # Its pending resize lacks one node more or less.
-
-    def clear_start_fault(self, node: Node) -> None:
-        if node.quarantine is node.start_fault:
-            self.set_quarantine(node, None)
-        node.start_fault = None
 
     def _expire_rejoin_waits(self) -> None:
         while self._rejoin_deadlines_s:

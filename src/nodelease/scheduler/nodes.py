@@ -185,7 +185,7 @@ def _apply_health(ledger: Ledger, node: Node, report: NodeReport) -> None:
     elif node.quarantine == SILENT and node.answered_time_s < node.question_time_s:  # It may only send.
         ledger.send_probes([node])
     elif node.quarantine is not None:
-        ledger.set_quarantine(node, node.start_fault)
+        ledger.set_quarantine(node, None)
     if report.health_error or node.drain:
         apply_health_report(ledger, node, report.health_error)
 

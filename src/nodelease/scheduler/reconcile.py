@@ -146,9 +146,6 @@ def _apply_assignment(ledger: Ledger, plan: Plan, assignment: Assignment) -> Non
         handoff.first_question_time_s = ledger.now_s
     if new_nodes := [node for node in assignment.kill_times_s if node.demand_id != demand.id]:
         _add_nodes(ledger, handoff, new_nodes)
-    if handoff.unable_nodes:  # The booking counts them.
-        max_count = max(len(handoff.nodes), demand.min_node_count)
-        assignment.commit_node_count = min(assignment.commit_node_count, max_count)
     handoff.deferred_waste_slot_s += assignment.waste_slot_s
     has_moved = previous is not None and previous.start_time_s != assignment.start_time_s
     reclaim_victims(ledger, plan, handoff, assignment, has_moved=has_moved)
@@ -168,7 +165,7 @@ def reclaim_victims(
     demand, now_s, node_count = assignment.demand, ledger.now_s, len(assignment.kill_times_s)
     confirmed_count = node_count - len(handoff.unconfirmed_nodes)
     has_enough = confirmed_count >= min(demand.min_node_count, node_count)
-    if not has_enough or handoff.unable_nodes:
+    if not has_enough:
         handoff.spared_count = max(handoff.spared_count, confirmed_count)
     if node_count and assignment.counted_nodes and (check := handoff.program_check):
         has_enough &= _ask_counted_nodes(ledger, assignment, check)
@@ -228,6 +225,7 @@ def reclaim_victims(
         due_sets[pilot, max(kill_time_s, now_s)] += nodes
     for (pilot, kill_time_s), nodes in due_sets.items():
         fence_pilot_nodes(ledger, pilot, nodes, kill_time_s)  # The handoff then awaits their answers.
+        handoff.last_signal_time_s = now_s
     for job, kill_time_s in due_jobs.items():
         preempt_job(ledger, job, ledger.runs[demand.id], kill_time_s)
         ledger.timers.set("plan_after_fence", now_s, ledger.request_plan)  # Others can use its other nodes.

@@ -44,16 +44,20 @@ def get_urgent_status(
         return "unavailable", "its nodes were committed, but the pilot has not attached to all in time"
     states = record.rank_states[:1] if record.spec.is_once else record.rank_states  # Those with a command.
     killed_count = record.urgent.unconfirmed_start_count if record.urgent else 0
-    if record.restart_count or (record.urgent and record.urgent.has_excused_ranks):
+    if (record.restart_count and not killed_count) or (record.urgent and record.urgent.has_excused_ranks):
         return "granted", None
-    if missed_count := states.count("not_started"):
+    if record.restart_count:
+        if record.state in ("starting", "running") and not is_due:
+            return "pending", None
+        cause = "neither its first start nor a restart is confirmed"
+    elif missed_count := states.count("not_started"):
         cause = f"{missed_count} of {len(states)} could not start it in time"
     elif starting_count := states.count("starting"):
         if not is_due:
             return "pending", None
         cause = f"{starting_count} of {len(states)} have not confirmed the start of the command in time"
     elif killed_count:
-        cause = f"it was stopped before {killed_count} of {len(states)} confirmed a start"
+        cause = f"it was stopped or lost before {killed_count} of {len(states)} confirmed a start"
     else:
         return "granted", None
     return "unavailable", f"its nodes were committed, but {cause}"
@@ -400,10 +404,9 @@ class LedgerView:
                 f"{silent_count} of {len(pilots)} running pilots have no connected process, "
                 "so their task counts are not current"
             )
-        faults = sorted((n.name, n.start_fault.reason) for n in ledger.quarantined_nodes if n.start_fault)
-        if faults:
-            others = f". So are {len(faults) - 1} more nodes" if len(faults) > 1 else ""
-            yield f"node {faults[0][0]} is out of service, because {faults[0][1]}{others}"
+        if faults := ledger.lookup_faults:
+            _, warning = faults[min(faults, key=lambda node: node.name)]
+            yield warning + (f". {len(faults) - 1} more nodes have such a failure" if len(faults) > 1 else "")
         yield from list_pool_warnings(ledger)
 
 

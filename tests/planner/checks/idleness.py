@@ -29,6 +29,15 @@ class IdlenessCheck(Check):
         super().__init__(state)
         self._former_owners = {}  # By node: its latest owner that is no request, unless that was a borrower.
         self._return_times_s = {}  # By idle node that waits for its pilot: since when.
+        self._beneficiaries = {}  # By the name of a reclaimed node: the demand for which it is.
+        self._signal_times_s = {}  # By demand: when a node was last revoked for it.
+
+    def handle_event(self, event):
+        if event.kind in ("reclaimed", "reclaim_withdrawn"):
+            self._beneficiaries |= dict.fromkeys(event.nodes, event.detail.removeprefix("for "))
+
+    def handle_revoke(self, node, revoke):
+        self._signal_times_s[self._beneficiaries.pop(node.name, "")] = self.state.now_s
 
     def handle_grant(self, node, grant):
         if not (grant.owner.startswith("urgent:") or node.is_urgent):
@@ -45,7 +54,8 @@ class IdlenessCheck(Check):
         pilots = [pilot for pilot in state.list_running_pilots() if self._needs_nodes(pilot)]
         if (pilots or state.queue) and (idle_nodes := self._list_unclaimed_nodes()):
             if pilots and (not state.queue or self._can_lend()):
-                for node in self._exclude_scarce_nodes(idle_nodes) if state.queue else idle_nodes:
+                nodes = self._exclude_kept_nodes(idle_nodes)
+                for node in self._exclude_scarce_nodes(nodes) if state.queue else nodes:
                     if pilot := next((pilot for pilot in pilots if self._may_get(pilot, node)), None):
                         conditions["idle_node", f"{node.name} is idle beside {pilot.entry.owner}"] = (
                             IDLE_TIMEOUT_S
@@ -132,6 +142,13 @@ class IdlenessCheck(Check):
             < self._return_times_s.setdefault(node, state.now_s) + state.config.policy.max_loan_s
         ]
         return nodes[: min(len(loans), missing_count)]
+
+    def _exclude_kept_nodes(self, nodes):
+        """A queued entry keeps its empty nodes from the pilots for one grace after it has killed tasks."""
+        state = self.state
+        min_time_s = state.now_s - state.config.policy.reclaim_grace_s
+        entries = [e for e in state.queue if self._signal_times_s.get(e.owner, -math.inf) > min_time_s]
+        return [node for node in nodes if not any(node in entry.matching_nodes for entry in entries)]
 
     def _exclude_scarce_nodes(self, nodes):
         """A loan is firm, so it may break a reservation that only some nodes can serve."""

@@ -363,12 +363,12 @@ async def _estimate_urgent(
     account = budgets.select_account(call.scheduler.ledger, body.account, call.principal)
     if reason := budgets.explain_exhaustion(call.scheduler.ledger, account):
         return resources.UrgentEstimate(False, 0, 0.0, 0.0, {}, reason)
-    if check_program:
-        await require_program(call, call.scheduler.check_program(body, call.principal.user, call.now_s))
+    check = call.scheduler.check_program(body, call.principal.user, call.now_s) if check_program else None
+    await require_program(call, check)
     ledger = call.scheduler.ledger
     if ledger.is_recovering:  # The first reports of the term decide which nodes can be had.
         await asyncio.sleep(ledger.recovery_time_s - call.now_s)
-    return call.scheduler.estimate_urgent(body, call.principal.user, call.now_s)
+    return call.scheduler.estimate_urgent(body, call.principal.user, call.now_s, check)
 
 
 async def _submit_job(call: Call, body: JobSpec) -> resources.Job:

@@ -1,5 +1,6 @@
 """The refusal of an urgent request, its dry run, and the explanation of who holds the nodes."""
 
+import functools
 import itertools
 import math
 from collections import Counter
@@ -20,48 +21,58 @@ from nodelease.scheduler.planning.results import NO_KILL, Scope
 MAX_NAMED_OWNER_COUNT = 10
 MAX_REPORT_AGE_S = 1.0  # A refusal counts a node without a probe if it reported this long before the request.
 MAX_PROBED_NODE_COUNT = 5000  # With more older reports, the probes would delay other requests.
+UNASKED_NODES_REMARK = "; that count is an upper bound, because not all of its nodes could be asked in time"
 
 
 def refuse_requests(ledger: Ledger, secured_counts: dict[str, int]) -> None:
     """Refuse each request once the nodes that it counts have answered, or the timeout has expired."""
     probed_nodes, ledger.liveness.probed_nodes = ledger.liveness.probed_nodes, set()
+    request_plan = functools.partial(ledger.request_plan, due_scope=Scope.URGENT)
     for owner, secured_count in secured_counts.items():
         run, demand = ledger.open_runs[owner], ledger.demands["urgent"][owner]
+        check = run.program_check
+        has_open_lookups = check and (check.hung_nodes or (check.errors and check.is_surveying))
+        if has_open_lookups and ledger.now_s < demand.refusal_time_s:
+            ledger.timers.set(f"refusal/{owner}", demand.refusal_time_s, request_plan)
+            continue
         nodes = _list_unconfirmed_nodes(ledger, run, demand) if secured_count else []
         probe_time_s = ledger.now_s if run.probe_time_s is None else run.probe_time_s
         end_time_s = probe_time_s + ledger.timeouts.substitution_timeout_s
-        has_time = probe_time_s < demand.refusal_time_s and ledger.now_s < end_time_s < demand.cutoff_time_s
-        if nodes and has_time:
+        if end_time_s >= demand.cutoff_time_s:
+            end_time_s = demand.refusal_time_s
+        has_time = probe_time_s < demand.refusal_time_s and ledger.now_s < end_time_s
+        if 0 < len(nodes) <= MAX_PROBED_NODE_COUNT and has_time:
             for node in nodes if run.probe_time_s is None else ():
                 if node not in probed_nodes and node not in ledger.liveness.probed_nodes:
                     ledger.send("agent", node.name, Probe(nonce=ledger.now_s))
             run.probe_time_s = probe_time_s
             ledger.liveness.probed_nodes.update(nodes)
-            ledger.timers.set(
-                f"refusal/{owner}", end_time_s, lambda: ledger.request_plan(due_scope=Scope.URGENT)
-            )
+            ledger.timers.set(f"refusal/{owner}", end_time_s, request_plan)
             continue
         ledger.timers.cancel(f"refusal/{owner}")
-        if nodes and run.probe_time_s is not None:
-            refuse_request(ledger, run, _count_without_nodes(ledger, demand, nodes), silent_count=len(nodes))
+        if nodes and run.probe_time_s is not None and len(nodes) <= MAX_PROBED_NODE_COUNT:
+            secured_count = _count_without_nodes(ledger, demand, nodes)
+            refuse_request(ledger, run, secured_count, f"; {len(nodes)} do not answer")
         else:
-            refuse_request(ledger, run, secured_count)
+            refuse_request(ledger, run, secured_count, UNASKED_NODES_REMARK if nodes else "")
 
 
 def _list_unconfirmed_nodes(ledger: Ledger, run: Run, demand: Demand) -> list[Node]:
-    """Return the nodes that `demand` could take now, and whose latest report is too old to count them."""
-    min_time_s, kinds = run.demand_time_s - MAX_REPORT_AGE_S, ledger.availability.kinds
-    old_nodes = itertools.takewhile(
-        lambda n: n.last_report_time_s < min_time_s, ledger.liveness.reporting_nodes.values()
-    )
-    nodes = list(itertools.islice(old_nodes, MAX_PROBED_NODE_COUNT + 1))
-    return [
+    """Return the nodes that `demand` could take now, and whose latest report is too old to count them.
+
+    The list ends once it exceeds `MAX_PROBED_NODE_COUNT`.
+    """
+    min_time_s, groups = run.demand_time_s - MAX_REPORT_AGE_S, ledger.availability.groups
+    ledger.availability.refresh()
+    nodes = (
         node
-        for node in (nodes if len(nodes) <= MAX_PROBED_NODE_COUNT else ())
-        if node.is_usable
-        and (node.owner is None or ledger.get_reclaimable_pilot(node))
-        and demand.constraints.matches_kind(kinds[node])
-    ]
+        for node_set in itertools.chain(*(groups[s].values() for s in ("clean", "emptying", "reclaimable")))
+        for kind, members in node_set.by_kind.items()
+        if kind.health == "usable" and demand.constraints.matches_kind(kind)
+        for node in members
+        if node.last_report_time_s < min_time_s
+    )
+    return list(itertools.islice(nodes, MAX_PROBED_NODE_COUNT + 1))
 
 
 def _count_without_nodes(ledger: Ledger, demand: Demand, nodes: list[Node]) -> int:
@@ -78,7 +89,7 @@ def _count_without_nodes(ledger: Ledger, demand: Demand, nodes: list[Node]) -> i
         return schedule.count_obtainable_nodes(demand)
 
 
-def refuse_request(ledger: Ledger, run: Run, secured_count: int, silent_count: int = 0) -> None:
+def refuse_request(ledger: Ledger, run: Run, secured_count: int, remark: str = "") -> None:
     urgent, demand = run.record.urgent, ledger.demands["urgent"][run.owner]
     assert urgent is not None
     urgent.secured_node_count = secured_count
@@ -97,11 +108,15 @@ def refuse_request(ledger: Ledger, run: Run, secured_count: int, silent_count: i
         reason = explain_shortage(ledger, demand, secured_count, "can be had by the deadline")
         if run.pilot and (held_count := run.kept_node_count):
             reason = f"beyond the {held_count} nodes of {run.pilot.owner}, {reason}"
-        reason += f"; {silent_count} do not answer" if silent_count else ""
-        if (check := run.program_check) and (error_count := len(check.errors.keys() | check.hung_nodes)):
-            reason += f"; {error_count} cannot start the command: {check.describe_error()}"
+        reason += remark + _describe_failed_lookups(run)
         reason += f"; {refusal}" if (refusal := ledger.bridge.get_refusal(demand.id)) else ""
     end_run(ledger, run, "refused", reason)
+
+
+def _describe_failed_lookups(run: Run) -> str:
+    if (check := run.program_check) and (error_count := len(check.failed_nodes)):
+        return f"; {error_count} cannot start the command: {check.describe_error()}"
+    return ""
 
 
 def estimate_request(ledger: Ledger, run: Run) -> UrgentEstimate:
@@ -114,7 +129,7 @@ def estimate_request(ledger: Ledger, run: Run) -> UrgentEstimate:
         with schedule.lift_reservations(demand):
             count = schedule.count_obtainable_nodes(demand)
         reason = explain_shortage(ledger, demand, count, "are certain by the deadline")
-        return UrgentEstimate(False, count, 0.0, 0.0, {}, reason)
+        return UrgentEstimate(False, count, 0.0, 0.0, {}, reason + _describe_failed_lookups(run))
     victims = [node for node, time_s in assignment.kill_times_s.items() if time_s != NO_KILL]
     jobs = {ledger.preemptible_jobs.get(node.owner or "") for node in victims}
     job_ids = sorted(job.record.spec.id for job in jobs if job)
@@ -183,6 +198,8 @@ def explain_shortage(ledger: Ledger, demand: Demand, secured_count: int, predica
     qualifier = demand.constraints.describe()
     if ledger.config.pool and not demand.constraints.needs_holder:
         qualifier += " and that stay for the walltime"
+    if demand.constraints.query_id is not None:
+        qualifier += " that have not failed the program check"
     if demand.same_label:
         qualifier += " that have that label, with any value"
     same_label = f" with one value of the label {demand.same_label}" if demand.same_label else ""

@@ -202,7 +202,8 @@ def apply_stop_report(ledger: Ledger, node: Node, report: NodeReport, heard_time
         record_rank_loss(ledger, run, node, heard_time_s)
     elif node.is_clean:
         is_started = record.rank_states[index] == "running" or (is_own_command and report.is_started)
-        if record.urgent and not is_started and (index == 0 or not record.spec.is_once):
+        has_command = index == 0 or not record.spec.is_once
+        if record.urgent and has_command and not is_started and not record.restart_count:
             record.urgent.unconfirmed_start_count += 1
         _record_log_size(run, index, report)
         start_log_wait(ledger, run, node, report)
@@ -249,6 +250,8 @@ def _confirm_extension(ledger: Ledger, run: Run, node: Node) -> None:
 def _set_rank_state(ledger: Ledger, run: Run, index: int, state: RankState) -> None:
     rank_states = run.record.rank_states
     was_starting, rank_states[index] = rank_states[index] == "starting", state
+    if was_starting and (index == 0 or not run.record.spec.is_once):
+        _update_unconfirmed_starts(ledger, run, state)
     if was_starting and run.starting_rank_count:
         if run.record.urgent and (state == "not_started" or (run.record.spec.is_once and index == 0)):
             ledger.save(run.record)  # It decides the answer, also for the next leader.
@@ -258,6 +261,21 @@ def _set_rank_state(ledger: Ledger, run: Run, index: int, state: RankState) -> N
             if "lost" not in rank_states and "not_started" not in rank_states:
                 record_step(ledger, run, "started")
             ledger.mark_run(run)
+
+
+def _update_unconfirmed_starts(ledger: Ledger, run: Run, state: RankState) -> None:
+    """A command's rank has left `starting` for `state`. A loss is excused only if another has started."""
+    record = run.record
+    if (urgent := record.urgent) is None:
+        return
+    if record.restart_count:
+        if urgent.unconfirmed_start_count and state in ("running", "exited", "timed_out"):
+            urgent.unconfirmed_start_count = 0
+            ledger.mark_run(run)
+    elif state == "lost":
+        states = record.rank_states[:1] if record.spec.is_once else record.rank_states
+        if (record.spec.is_once or run.starting_rank_count <= 1) and set(states) == {"lost"}:
+            urgent.unconfirmed_start_count = len(states)
 
 
 def _close_rank(

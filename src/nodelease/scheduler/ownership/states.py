@@ -68,7 +68,7 @@ def strip_epoch(state: OwnershipState) -> OwnershipState:
 class Quarantine(Struct, frozen=True):
     """The node gets no new owner until its agent sends a good report. It ends no ownership."""
 
-    kind: Literal["disconnected", "silent", "faulty", "lost_command", "start_fault"]
+    kind: Literal["disconnected", "silent", "faulty", "lost_command"]
     reason: str
 
 

@@ -138,6 +138,7 @@ class Availability:
         self._changed_nodes: dict[Node, None] = {}
         self._redescribed_nodes: set[Node] = set()  # A part of those.
         self._interned_kinds: dict[NodeKind, NodeKind] = {}
+        self._failed_query_ids: dict[Node, frozenset[int]] = {}
 
     def mark_node_dirty(self, node: Node) -> None:
         self._changed_nodes[node] = None
@@ -149,6 +150,14 @@ class Availability:
         self._changed_nodes[node] = None
         self._redescribed_nodes.add(node)
 
+    def set_query_failure(self, nodes: Iterable[Node], query_id: int, *, has_failed: bool) -> None:
+        """Set whether `nodes` are excluded by the constraints that have `query_id`."""
+        for node in nodes:
+            ids = self._failed_query_ids.get(node, frozenset())
+            if node in self.kinds and (query_id in ids) != has_failed:
+                self._failed_query_ids[node] = ids ^ {query_id}
+                self.mark_description_changed(node)
+
     def update_cost(self, node: Node) -> None:
         """Follow a change of `node.cost`. It needs no `refresh`."""
         if (index := self.cost_columns.nodes.ids.get(node)) is not None:
@@ -156,6 +165,7 @@ class Availability:
 
     def remove_node(self, node: Node) -> None:
         self._changed_nodes.pop(node, None)
+        self._failed_query_ids.pop(node, None)
         if kind := self.kinds.pop(node, None):
             self._remove_from_group([node], self._positions.pop(node))
             self._move_between_kinds([node], kind, None)
@@ -211,7 +221,7 @@ class Availability:
                 self.drained_victims.pop(node, None)
 
     def _update_kind(self, nodes: list[Node], old_kind: NodeKind | None) -> NodeKind:
-        if (kind := _get_kind(nodes[0])) != old_kind:
+        if (kind := _get_kind(nodes[0], self._failed_query_ids.get(nodes[0], frozenset()))) != old_kind:
             self.kinds |= dict.fromkeys(nodes, self._move_between_kinds(nodes, old_kind, kind) or kind)
         return self.kinds[nodes[0]]
 
@@ -275,7 +285,7 @@ def _has_usable_kind(node: Node, kind: NodeKind) -> bool:
     )
 
 
-def _get_kind(node: Node) -> NodeKind:
+def _get_kind(node: Node, failed_query_ids: frozenset[int]) -> NodeKind:
     health: Health = "usable"
     if not node.is_usable:
         may_rejoin = node.may_rejoin or node.quarantine == LOST_COMMAND
@@ -292,6 +302,7 @@ def _get_kind(node: Node) -> NodeKind:
         "" if description.holder is None else node.name,
         description.is_firm,
         node.windows,
+        failed_query_ids,
     )
 
 

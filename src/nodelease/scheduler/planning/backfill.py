@@ -260,13 +260,34 @@ class QueuePlanner:
                     return True
         return False
 
+    def _keep_emptied_nodes(self, head: QueueHead) -> None:
+        """A head whose start was interrupted after a kill keeps its empty nodes for one further grace.
+
+        Otherwise it would kill the pilots' new tasks there each time that a request ends early.
+        """
+        demand, claims, handoff = head.demand, self._claims, self._ledger.handoffs.get(head.demand.id)
+        if handoff is None or self._now_s >= (end_time_s := handoff.last_signal_time_s + demand.grace_s):
+            return
+        nodes = [
+            node
+            for node in claims.list_previous_nodes(demand.id)
+            if node.owner is None and node.is_usable and claims.get_pool(node) in head.counts
+        ]
+        if nodes:
+            for node in nodes:
+                claims.add_node(node, demand.id)
+            kill_times_s = dict.fromkeys(nodes, NO_KILL)
+            self._plan.assignments[demand.id] = Assignment(
+                demand, self._plan.partition, self._now_s, kill_times_s
+            )
+            self._plan.limit_validity(demand, self._now_s, end_time_s)
+
     def _reclaim_for_head(self, head: QueueHead) -> None:
         """Pilots get their whole grace before the planned start, not after it."""
         demand, due_time_s = head.demand, head.due_time_s
         self._plan.limit_validity(demand, self._now_s, due_time_s - demand.grace_s, due_time_s)
-        if not due_time_s - demand.grace_s <= self._now_s < due_time_s:
-            return
-        if self._is_overtaken(head):
+        if not due_time_s - demand.grace_s <= self._now_s < due_time_s or self._is_overtaken(head):
+            self._keep_emptied_nodes(head)
             return
         quotas = {pool: count for pool, count in head.counts.items() if pool.health == "usable"}
         assignment = self._create_selector(demand, due_time_s, due_time_s, quotas).select_victims_only()

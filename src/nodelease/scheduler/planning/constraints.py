@@ -41,6 +41,7 @@ class NodeKind(Struct, frozen=True, cache_hash=True):
     holder_node_name: str = ""  # Only a transfer tells nodes apart by name, and it needs holders.
     is_firm: bool = True  # No batch system preempts it.
     windows: tuple[Window, ...] = ()  # By their starts.
+    failed_query_ids: frozenset[int] = frozenset()  # Of the program checks whose commands it cannot run.
 
     @property
     def scarcity(self) -> tuple[int, int, int]:
@@ -56,6 +57,7 @@ class Constraints(NamedTuple):
     task_sizes: frozenset[NodeSize] = frozenset()  # If there are any, one of them must fit on the node.
     excluded_names: frozenset[str] = frozenset()  # The batch system would not start a transfer there.
     needs_firm: bool = False  # In a pool: an urgent command, or a reservation.
+    query_id: int | None = None  # Of a program check that some nodes have failed.
 
     @property
     def scarcity(self) -> tuple[int, int, int]:
@@ -70,6 +72,7 @@ class Constraints(NamedTuple):
             and (kind.has_holder or not self.needs_holder)
             and (kind.is_firm or not self.needs_firm)
             and kind.holder_node_name not in self.excluded_names
+            and self.query_id not in kind.failed_query_ids
             and (not self.task_sizes or any(_fits_task(kind, size) for size in self.task_sizes))
         )
 

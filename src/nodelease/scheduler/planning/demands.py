@@ -160,6 +160,8 @@ def create_urgent_demand(
         min_node_count = max(min_node_count, transfer.min_node_count)
     elif config.pool:
         constraints = constraints._replace(needs_firm=True)
+    if (check := run.program_check) and check.excludes_nodes:
+        constraints = constraints._replace(query_id=check.query.id)
     is_held = transfer is not None and transfer.job_id is None and not is_dry_run
     if run.pilot and "planned" not in record.urgent.timeline:  # It keeps the nodes that it has emptied.
         is_held = run.pilot.record.incarnation is None

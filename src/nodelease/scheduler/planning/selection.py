@@ -54,7 +54,7 @@ class NodeSelector:
     _target_count: int = 0
     _sources: dict[Pilot, Source | None] = field(default_factory=dict)
     _deferred_times_s: dict[Node, float] = field(default_factory=dict)  # As in `Handoff.deferred_victims`.
-    _avoided_nodes: set[Node] = field(default_factory=set)  # They do not answer, or cannot run the command.
+    _avoided_nodes: set[Node] = field(default_factory=set)  # They do not answer.
 
     def select_nodes(self, *, may_reclaim: bool = True) -> Assignment:
         """No task is killed unless the nodes suffice for `demand.min_node_count`."""
@@ -66,7 +66,7 @@ class NodeSelector:
         overdue_nodes = handoff.list_overdue_nodes() if handoff else []
         if handoff:
             self._deferred_times_s = handoff.deferred_victims
-            self._avoided_nodes = {*overdue_nodes, *handoff.unable_nodes}
+            self._avoided_nodes = set(overdue_nodes)
         hidden_nodes = self.claims.hide_nodes(self._avoided_nodes)
         clean, emptying, slow, late, victims = self._classify_batches(previous_batches)
         late_count = _count_nodes(late)
