@@ -226,6 +226,10 @@ def test_site_refuses_private_directories_through_each_interface(start_cluster, 
                 client.request_urgent(
                     ["true"], nodes=1, deadline_s=60, walltime_s=60, working_directory=directory
                 )
+        with pytest.raises(InvalidInputError, match=f"argument='{path}/a' is in .* /tmp.*no task was killed"):
+            client.request_urgent(
+                ["touch", f"{path}/a"], nodes=1, deadline_s=60, walltime_s=60, working_directory=tmp_path
+            )
     options = {"working_directory": tmp_path, "payload_directory": path}
     with (
         Executor("tomo", cluster.client_config_path, **options) as executor,

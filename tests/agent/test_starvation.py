@@ -12,8 +12,8 @@ from nodelease.agent.containment.process_table import has_ended
 from nodelease.launch.leftovers import KILLED_READER_ERROR
 from nodelease.protocol.attempts import RenewLease
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.node import NodeReport
-from tests.agent.harness import list_main_processes, open_patched_site, stop_process, wait_until
+from nodelease.protocol.node import Grant, NodeReport
+from tests.agent.harness import CURRENT_USER, list_main_processes, open_patched_site, stop_process, wait_until
 from tests.agent.test_containment import WAIT_FOR, find_containment
 from tests.agent.test_rank_exits import grant_command, list_supervisors
 from tests.agent.test_starts import NO_CLOSE_TIMEOUT_SCRIPT
@@ -178,6 +178,24 @@ def test_init_with_a_blocked_thread_awaits_the_exit_code_of_a_runnable_task():
 def test_runnable_init_is_killed_after_the_last_extension():
     prologue = RUNNABLE_INIT_SCRIPT.format(close_timeout_s=0.3, extension_count=2, delay_s=600)
     assert reclaim_task(prologue, "exit 0", "reaped").kind == "reclaimed"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the kernel timer kills the only process that knows of the exit",
+)
+def test_task_that_has_exited_is_not_repeated_if_the_supervisor_is_starved_until_the_grant_ends():
+    async def run_task():
+        prologue = RUNNABLE_INIT_SCRIPT.format(close_timeout_s=2, extension_count=14, delay_s=600)
+        async with open_patched_site(prologue) as site:
+            (pilot := await site.grant_to_pilot(1)).launch(1, "exit 0")
+            await site.wait_for_files("reaped")
+            terms = (site.hello.boot_id, "pilot:p", CURRENT_USER, read_clock_s() + 0.5)
+            site.scheduler.send(Grant(1, 2, *terms, replaces_end=True))
+            return await pilot.receive_outcome(1)
+
+    assert asyncio.run(run_task()).kind == "exited"
 
 
 @pytest.mark.parametrize("exit_code", [0, 3])

@@ -6,7 +6,7 @@ only after all were asked.
 """
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -33,20 +33,34 @@ RETENTION_S = 10.0  # After the request's answer. An agent reports a hung lookup
 RETRY_INTERVAL_S = 3.0
 MAX_ERROR_LENGTH = 600
 LOADER_VARIABLE_NAMES = ("LD_LIBRARY_PATH", "LD_PRELOAD", "LD_AUDIT")
+MAX_ARGUMENT_COUNT, MAX_ARGUMENTS_LENGTH = 256, 4096  # Each candidate node gets the query.
 
 
-def _build_query(query_id: int, user: str, command: Command, image: str | None) -> ProgramQuery | None:
+def _select_path_arguments(argv: Sequence[str]) -> tuple[str, ...]:
+    """Return those that a node compares with its private directories. The start compares all."""
+    arguments, length = [], 0
+    for argument in argv[1 : MAX_ARGUMENT_COUNT + 1]:
+        if length + len(argument) <= MAX_ARGUMENTS_LENGTH and "/" in argument and argument.isprintable():
+            arguments.append(argument)
+            length += len(argument)
+    return tuple(arguments)
+
+
+def _build_query(query_id: int, user: str, command: Command, spec: UrgentSpec) -> ProgramQuery | None:
     """Return None if no message can carry the query: it is too long, or not UTF-8."""
     if not command.argv:
         return None
     variables = unpack_variables(command.inheritance) | command.environment
     loader_variables = {name: variables[name] for name in LOADER_VARIABLE_NAMES if name in variables}
     program, directory, search_path = command.argv[0], command.working_directory, variables.get("PATH")
-    image_path = image if image and is_image_path(image) else None
+    image_path = spec.container if spec.container and is_image_path(spec.container) else None
     paths = (search_path or "") + "".join(loader_variables.values()) + (image_path or "")
     if not paths.isprintable() or len(program) + len(directory) + len(paths) > MAX_QUERY_LENGTH:
         return None
-    return ProgramQuery(query_id, user, program, directory, search_path, None, image_path, loader_variables)
+    arguments = _select_path_arguments(spec.command.argv)
+    return ProgramQuery(
+        query_id, user, program, directory, search_path, None, image_path, loader_variables, arguments
+    )
 
 
 def start_check(ledger: Ledger, spec: UrgentSpec, user: str, run: Run | None) -> ProgramCheck | None:
@@ -56,7 +70,7 @@ def start_check(ledger: Ledger, spec: UrgentSpec, user: str, run: Run | None) ->
         command = replace(command, argv=ledger.config.container.command)
     if spec.is_batch_script:
         return None
-    if (query := _build_query(next(ledger.query_ids), user, command, spec.container)) is None:
+    if (query := _build_query(next(ledger.query_ids), user, command, spec)) is None:
         return None
     check = ledger.program_checks[query.id] = ProgramCheck(query, spec, run)
 
