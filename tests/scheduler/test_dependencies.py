@@ -4,9 +4,10 @@ import random
 
 import pytest
 
-from nodelease.protocol.errors import ConflictError, InvalidInputError
+from nodelease.protocol.errors import ConflictError, InvalidInputError, RefusedError
 from nodelease.protocol.node import RevokedLog
 from nodelease.protocol.resources import JobSpec
+from nodelease.scheduler.owners import dependencies
 from nodelease.scheduler.owners.dependencies import MAX_ARRAY_SIZE
 from nodelease.scheduler.owners.run_ends import end_restored_demands
 from tests.scheduler.harness import COMMAND, Cluster
@@ -155,6 +156,32 @@ def test_long_chain_ends_in_one_step_beyond_the_history():
     assert cluster.get_run("j2999").reason == "its dependency job:j2998 has ended as failed"
     late = cluster.submit_job(1, 100, after=("job:j2900",))  # Only its summary remains.
     assert cluster.get_run(late).reason == "its dependency job:j2900 has ended as failed"
+
+
+def test_long_chain_of_arrays_ends_in_one_step():
+    cluster = Cluster(1)
+    previous_id = first_id = cluster.submit_job(1, 100)
+    for index in range(400):
+        fields = {"id": f"a{index}", "array": "1", "after": (f"job:{previous_id}",)}
+        spec = JobSpec(nodes=1, walltime_s=100, command=COMMAND, **fields)
+        cluster.scheduler.submit_job(spec, "user", cluster.now_s)
+        previous_id = f"a{index}_1"
+    cluster.finish_run(first_id, 1)
+    assert not cluster.scheduler.ledger.open_runs and list_states(cluster, previous_id) == ["failed"]
+
+
+def test_dependencies_are_parsed_only_at_the_submission_and_are_limited(monkeypatch):
+    cluster = Cluster(1)
+    first_id = cluster.submit_job(1, 100)
+    array_id = cluster.submit_job(1, 100, array="1-10", after=(f"job:{first_id}",))
+    after = tuple(f"any:job:{array_id}_{index}" for index in range(1, 11))
+    monkeypatch.setattr(dependencies, "MAX_USER_BLOCKER_COUNT", 29)
+    job_ids = [cluster.submit_job(1, 100, after=after) for _ in range(2)]
+    with pytest.raises(RefusedError, match="30 dependencies, above MAX_USER_BLOCKER_COUNT=29"):
+        cluster.submit_job(1, 100, after=after)
+    monkeypatch.setattr(dependencies, "_parse_dependency", None)
+    cluster.finish_run(first_id, 1)
+    assert list_states(cluster, *job_ids) == ["running", "queued"]
 
 
 def test_array_runs_its_jobs_within_its_limit(create_cluster):

@@ -203,7 +203,7 @@ class Run:
     node_list: str = ""
     probe_time_s: float | None = None  # When its refusal began to wait for the nodes that it counts.
     program_check: "ProgramCheck | None" = None  # Of its latest time as a demand.
-    dependents: "dict[Run, None]" = field(default_factory=dict, repr=False)  # They wait for its success.
+    dependents: "dict[Run, list[str]]" = field(default_factory=dict, repr=False)  # With their conditions.
     elements: "dict[Run, None]" = field(default_factory=dict, repr=False)  # An array's unfinished jobs.
     array: "Run | None" = None  # Whose `elements` has it.
     pilot: Pilot | None = None  # While it is open, that of its `PilotRequest`, which owns `nodes`.

@@ -7,11 +7,11 @@ Each change here is committed with the end of the run that causes it.
 import functools
 import itertools
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from typing import NamedTuple
 
 from nodelease.client.specs import parse_ranges
-from nodelease.protocol.errors import InvalidInputError
+from nodelease.protocol.errors import InvalidInputError, RefusedError
 from nodelease.protocol.identifiers import OwnerKind, format_owner, validate_name
 from nodelease.protocol.resources import JobSpec, RunState
 from nodelease.scheduler.entities import Run
@@ -20,6 +20,7 @@ from nodelease.scheduler.owners.run_history import find_user_run
 
 MAX_ARRAY_SIZE = 1001  # As Slurm's MaxArraySize.
 MAX_NAMED_BLOCKER_COUNT = 5
+MAX_USER_BLOCKER_COUNT = 100_000  # Of all of one user's jobs, because one step can resolve them all.
 
 _REFERENCE_PATTERN = re.compile(r"(?:(ok|notok|any):)?(job|urgent):([^@]+)(?:@(.+))?", re.IGNORECASE)
 
@@ -46,12 +47,6 @@ def _parse_dependency(reference: str, user: str) -> _Dependency:
         )
     kind: OwnerKind = "job" if match[2].lower() == "job" else "urgent"
     return _Dependency((match[1] or "ok").lower(), kind, validate_name("after", match[3]), match[4] or user)
-
-
-def _list_dependencies(job: Run, blocker: Run) -> list[_Dependency]:
-    key = (blocker.record.kind, blocker.record.spec.id, blocker.record.user)
-    dependencies = (_parse_dependency(reference, job.record.user) for reference in job.record.spec.after)
-    return [dependency for dependency in dependencies if dependency[1:] == key]
 
 
 def has_concluded(ledger: Ledger, run: Run) -> bool:
@@ -98,13 +93,24 @@ def resolve_dependencies(
             raise InvalidInputError(f"$after names no run of user {run_user!r}", after=reference)
         else:
             reason = reason or dependency.explain_failure(state)
+    if len(blockers) > 1 and reason is None:  # Otherwise the limit of the queue suffices.
+        counts = (len(run.record.blockers) for run in ledger.open_runs.values() if run.record.user == user)
+        if (count := sum(each for each in counts if each > 1) + len(blockers)) > MAX_USER_BLOCKER_COUNT:
+            raise RefusedError(
+                f"the jobs of {user=} would wait for {count} dependencies, above {MAX_USER_BLOCKER_COUNT=}; "
+                "depend on an array by its own id, or submit the job later"
+            )
     return list(blockers), reason
 
 
 def block_job(job: Run, blockers: list[Run]) -> None:
     job.record.blockers = [blocker.owner for blocker in blockers]
+    conditions: defaultdict[tuple[str, ...], list[str]] = defaultdict(list)
+    for reference in job.record.spec.after if blockers else ():
+        condition, *key = _parse_dependency(reference, job.record.user)
+        conditions[tuple(key)].append(condition)
     for blocker in blockers:
-        blocker.dependents[job] = None
+        blocker.dependents[job] = conditions[blocker.record.kind, blocker.record.spec.id, blocker.record.user]
 
 
 def recover_dependencies(ledger: Ledger) -> None:
@@ -152,8 +158,9 @@ def _resolve_dependents(ledger: Ledger, run: Run) -> list[RunEnd]:
     outcomes = [(run, run.record.reported_state)]  # A chain of any length ends without recursion.
     for blocker, state in outcomes:
         jobs, blocker.dependents = blocker.dependents, {}
-        for job in jobs:
-            reasons = (dependency.explain_failure(state) for dependency in _list_dependencies(job, blocker))
+        key = blocker.record.kind, blocker.record.spec.id, blocker.record.user
+        for job, conditions in jobs.items():
+            reasons = (_Dependency(condition, *key).explain_failure(state) for condition in conditions)
             if reason := next(filter(None, reasons), None):
                 ends.append((job, "failed", reason))
                 outcomes.append((job, "failed"))

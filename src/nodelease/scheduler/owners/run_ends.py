@@ -1,5 +1,7 @@
 """The end of a run: stopping its ranks, its final state, and the report of its first failure."""
 
+from collections.abc import Iterable, Iterator
+
 from msgspec.structs import replace
 
 from nodelease.protocol.errors import ConflictError, InvalidInputError
@@ -9,7 +11,7 @@ from nodelease.protocol.resources import RankState, RunState
 from nodelease.scheduler.accounting.meters import close_meter, credit_preempted_job
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.owners.dependencies import has_concluded, propagate_end
+from nodelease.scheduler.owners.dependencies import RunEnd, has_concluded, propagate_end
 from nodelease.scheduler.owners.run_history import archive_run
 from nodelease.scheduler.ownership.states import Fenced
 from nodelease.scheduler.ownership.transitions import (
@@ -105,6 +107,12 @@ def kill_lost_ranks(ledger: Ledger, run: Run) -> None:
 
 def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> None:
     """Give `run` its final state. The supervision timer stays while `run.stopping_ranks` has entries."""
+    _set_final_state(ledger, run, state, reason)
+    if not run.stopping_ranks:
+        finish_run(ledger, run)
+
+
+def _set_final_state(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> None:
     record = run.record
     if state == "refused" and record.restart_count:  # Its grant was final.
         state, reason = "failed", f"{record.reason}; restart {record.restart_count} got no nodes: {reason}"
@@ -121,8 +129,6 @@ def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> No
     ledger.waiting.pop(run.owner, None)
     del ledger.open_runs[run.owner]
     ledger.record_event(record.reported_state, run.owner, nodes, detail=reason or "", charge=charge)
-    if not run.stopping_ranks:
-        finish_run(ledger, run)
 
 
 def _leave_pilot(ledger: Ledger, run: Run, pilot: Pilot) -> None:
@@ -150,11 +156,34 @@ def end_restored_demands(ledger: Ledger) -> None:
             end_run(ledger, run, "failed", RESTORE_REASON)
 
 
-def end_dependents(ledger: Ledger, run: Run) -> None:
-    """`run` has its final state, and no open rank."""
-    for other, state, reason in propagate_end(ledger, run):
-        if other.owner in ledger.open_runs:
-            end_run(ledger, other, state, reason)
+def end_dependents(ledger: Ledger, *runs: Run) -> None:
+    """Each of `runs` has its final state, and no open rank. A chain of any length needs no recursion."""
+
+    def iterate_ends(runs: Iterable[Run]) -> Iterator[RunEnd]:
+        for run in runs:
+            yield from propagate_end(ledger, run)
+
+    stack = [iterate_ends(runs)]
+    while stack:
+        if (end := next(stack[-1], None)) is None:
+            stack.pop()
+        elif (run := end[0]).owner in ledger.open_runs:
+            _set_final_state(ledger, *end)
+            if not run.stopping_ranks:
+                stack.append(iterate_ends(_archive_ended_run(ledger, run)))
+
+
+def _archive_ended_run(ledger: Ledger, run: Run) -> list[Run]:
+    """Return the runs whose dependents may now end or start."""
+    _cancel_rank_timers(ledger, run)
+    ledger.mark_run(run)
+    oldest = archive_run(ledger, run)  # No next leader would find it, so its logs are not awaited.
+    return [*([oldest] if oldest else []), *([] if run.syncing_ranks else [run])]
+
+
+def _cancel_rank_timers(ledger: Ledger, run: Run) -> None:
+    for timer_kind in ("supervision", "walltime"):
+        ledger.timers.cancel(f"{timer_kind}/{run.owner}")
 
 
 def end_log_wait(ledger: Ledger, run: Run) -> None:
@@ -180,15 +209,11 @@ def remove_syncing_rank(ledger: Ledger, run: Run, name: str) -> None:
 
 def finish_run(ledger: Ledger, run: Run) -> None:
     """Conclude `run`, none of whose ranks is open any more."""
-    for timer_kind in ("supervision", "walltime"):
-        ledger.timers.cancel(f"{timer_kind}/{run.owner}")
     if run.owner not in ledger.open_runs:
-        ledger.mark_run(run)
-        if oldest := archive_run(ledger, run):
-            end_dependents(ledger, oldest)  # No next leader would find it, so its logs are not awaited.
-        if not run.syncing_ranks:
-            end_dependents(ledger, run)
-    elif run.record.needs_restart and run.record.epoch < ledger.generation_base:
+        end_dependents(ledger, *_archive_ended_run(ledger, run))
+        return
+    _cancel_rank_timers(ledger, run)
+    if run.record.needs_restart and run.record.epoch < ledger.generation_base:
         end_run(ledger, run, "failed", RESTORE_REASON)
     elif run.record.needs_restart:
         _restart_run(ledger, run)
