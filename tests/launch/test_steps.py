@@ -133,6 +133,12 @@ def test_no_rank_of_mpirun_gets_another_nodes_name(client, mpi):
     assert names == {name: name for name in request.nodes[1:]}
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="Intel MPI would copy the variable to the other nodes")
+def test_script_of_a_run_with_once_gets_its_node(client):
+    request, output = run_request(client, ["sh", "-c", 'echo "$NODELEASE_NODE"'], 2, is_once=True)
+    assert output.split() == request.nodes[:1]
+
+
 @pytest.mark.parametrize("option", ["", "-genvall"])
 def test_ranks_of_hydra_get_their_node_and_the_variables_of_the_script(client, option):
     script = """
