@@ -14,6 +14,7 @@ After a failure, a survey asks further nodes until enough have passed. A rejecti
 [The design](../probe-before-kill.md) has the reasons.
 
 **Cost.** Each request that is planned onto an idle node with a hung mount waits 0.25 s for it, where only the first did. A misspelled program is asked of every suitable node, and a dry run asks as many nodes as it requests.
+On 4,000 modelled nodes, a request for 300 asks 308 if one fails, 2,700 if 400 neighbors fail, and all for a misspelled program. With the models, that takes 30, 54 and 48 ms of CPU time, against 31 ms without a failure.
 A dry run ends before a lookup counts as hung, so it still counts such a node.
 
 **A wrong guess.** At first a hung lookup excluded no node, since it may yet succeed. A request with `min_nodes` then waited for that node until its deadline.

@@ -16,7 +16,8 @@ from pathlib import Path
 
 from nodelease.elf_files import ElfFile, read_elf_file
 
-MAX_LIBRARY_COUNT, MAX_CANDIDATE_COUNT = 1000, 100_000
+MAX_LIBRARY_COUNT = 1000
+MAX_STEP_COUNT = 20_000  # The paths that one search tries. A user controls their number.
 CACHE_PATH, PRELOAD_PATH = "/etc/ld.so.cache", "/etc/ld.so.preload"
 _CACHE_MAGIC = b"glibc-ld.so.cache1.1"
 _CACHE_HEADER = struct.Struct("=20xI24x")  # The number of entries.
@@ -77,6 +78,7 @@ class _LibrarySearch:
         self.libraries: dict[str, _LoadedFile] = {}  # By each name that was requested, and by soname.
         self._loaded_files = [program]
         self._candidate_paths: list[str] = []
+        self._step_count = 0
         self._cached_paths = _get_cached_paths()
         self._system_directories: list[str] = []
 
@@ -107,20 +109,36 @@ class _LibrarySearch:
 
     def has_variant(self) -> bool:
         """Return whether the loader could have taken a library from a subdirectory for certain CPUs."""
-        list_directories = functools.cache(lambda directory: list(_iterate_variant_directories(directory)))
-        return any(
-            os.path.exists(os.path.join(subdirectory, name))
-            for directory, name in map(os.path.split, set(self._candidate_paths))
-            for subdirectory in list_directories(directory)
-        )
+        list_directories = functools.cache(self._list_variant_directories)
+        for directory, name in map(os.path.split, self._candidate_paths):
+            for subdirectory in list_directories(directory):
+                self._count_step()
+                if os.path.exists(os.path.join(subdirectory, name)):
+                    return True
+        return False
+
+    def _list_variant_directories(self, directory: str) -> list[str]:
+        directories = [directory]
+        for parent in directories:
+            self._count_step()
+            with contextlib.suppress(OSError):
+                names = filter(_VARIANT_PATTERN.fullmatch, os.listdir(parent))
+                directories += (os.path.join(parent, name) for name in names)
+            if len(directories) > MAX_STEP_COUNT:
+                raise _UncertainSearchError
+        return directories[1:]
+
+    def _count_step(self) -> None:
+        self._step_count += 1
+        if self._step_count > MAX_STEP_COUNT:
+            raise _UncertainSearchError
 
     def _load_library(self, name: str, requester: _LoadedFile) -> bool:
         if name in self.libraries or name == self._program.file.soname:
             return True
         for path in self._iterate_candidates(name, requester):
             self._candidate_paths.append(path := os.path.join(self._working_directory, path))
-            if len(self._candidate_paths) > MAX_CANDIDATE_COUNT:
-                raise _UncertainSearchError
+            self._count_step()
             try:
                 file = read_elf_file(path)
             except (FileNotFoundError, NotADirectoryError, PermissionError):
@@ -159,13 +177,6 @@ def _expand_origin(path: str, owner: _LoadedFile) -> str:
     if "$" in _ORIGIN_PATTERN.sub("", path):  # Only the loader knows $LIB and $PLATFORM.
         raise _UncertainSearchError
     return _ORIGIN_PATTERN.sub(lambda _: os.path.dirname(owner.path), path)
-
-
-def _iterate_variant_directories(directory: str, max_depth: int = 4) -> Iterator[str]:
-    with contextlib.suppress(OSError):
-        for name in filter(_VARIANT_PATTERN.fullmatch, os.listdir(directory) if max_depth else ()):
-            yield (path := os.path.join(directory, name))
-            yield from _iterate_variant_directories(path, max_depth - 1)
 
 
 def _get_cached_paths() -> dict[str, list[tuple[str, int]]]:

@@ -84,6 +84,15 @@ def test_audit_library_of_a_program_does_not_run(tmp_path):
     assert marker_path.exists()
 
 
+def test_search_ends_in_a_directory_whose_variants_link_to_itself(tmp_path):
+    (path := tmp_path / "program").write_bytes(
+        Path("/bin/true").read_bytes().replace(b"libc.so.6", b"libZ.so.6")
+    )
+    for index in range(1000):
+        (tmp_path / f"x86-64-v{index}").symlink_to(".")
+    assert explain_missing_library(str(path), "/", {"LD_LIBRARY_PATH": str(tmp_path)}) is None
+
+
 def test_damaged_program_raises_no_exception(tmp_path):
     data, generator, errors = Path("/bin/true").read_bytes(), random.Random(0), set()
     for index in range(300):
