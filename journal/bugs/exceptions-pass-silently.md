@@ -7,8 +7,8 @@ After one in a gateway's callback, that gateway never sent a run's Grant again.
 
 **Cause.** The event loop and the HTTP server log an exception and go on. The simulator stopped at any exception, so it never showed what followed.
 
-One way to the `RuntimeError`: if `create_connection` is cancelled after `connection_made`, uvloop closes the transport, but neither
-calls `connection_lost` nor changes `is_closing`. The full-size logs had no more detail, so that may not be the way that they took.
+The `RuntimeError`: if `create_connection` is cancelled after `connection_made`, uvloop closes the transport, but neither
+calls `connection_lost` nor changes `is_closing`. A scheduler cancels its handshakes when it passes its port to API processes, and aiohttp then wrote a response.
 
 **Fix.**
 

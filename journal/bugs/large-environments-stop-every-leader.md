@@ -23,3 +23,8 @@ number of variables would have refused what earlier releases accept.
 **Tests.** `test_requests_with_many_variables_are_paced_and_those_of_other_users_are_not` in `tests/api/test_admission.py`,
 `test_urgent_requests_are_charged_for_their_decompressed_variables` in `tests/scheduler/test_command_quota.py`, and
 `test_few_requests_with_costly_commands_enter_in_one_step` in `tests/scheduler/test_urgent_intake.py`.
+The lookup has `test_new_leader_finds_the_search_path_without_splitting_the_environment` in `tests/scheduler/test_program_check.py`.
+
+**Open.** A request for 3,600 nodes with 500 KiB of environment ended the leader's term on separate machines, and one with 200 KiB did not. The table
+sends 16 MiB in each step without back-pressure, so 1.8 GB probably compete with the commits. That cause is not measured. A window of unacknowledged bytes would bound it, but slow agents
+would then delay the other ranks' starts, so it needs a measurement at that size. `test_large_launch_waits_for_the_network` in `tests/scheduler/test_agent_table.py` is expected to fail.

@@ -349,6 +349,19 @@ def test_last_report_precedes_the_end_of_its_connection():
     assert (site.list_reports(), site.closed_names) == ([SHARED_REPORT], ["node0"])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a launch has no back-pressure")
+def test_large_launch_waits_for_the_network():
+    """Otherwise all its bytes compete with the leader's commits at once."""
+    site = Site(20)
+    site.send_reports(REPORT)
+    for agent in site.agents:
+        agent.is_writing_paused = True
+    site.send_terms(*create_rank_terms(Command(("x" * (table.MAX_SLICE_BYTES // 4),)), 20))
+    for _ in site.agents:
+        site.table.send_next_slice()
+    assert not all(agent.messages for agent in site.agents)
+
+
 @pytest.mark.parametrize("argument_length", [1, table.MAX_SLICE_BYTES // 4])
 def test_large_launch_does_not_delay_later_messages(argument_length, monkeypatch):
     monkeypatch.setattr(table, "MAX_SLICE_AGENT_COUNT", 4 if argument_length == 1 else 500)

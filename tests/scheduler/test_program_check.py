@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from nodelease.protocol import inheritance
 from nodelease.protocol.allocation import Propose
 from nodelease.protocol.node import ProgramAnswer
 from nodelease.protocol.resources import NodeSelection, Principal, UrgentSpec
@@ -325,3 +326,15 @@ def test_new_leader_replaces_an_emptied_node_whose_lookup_hangs():
     cluster.advance_time(1)
     run = cluster.get_run(request_id)
     assert (run.status, run.nodes) == ("granted", ["n01", "n02"])
+
+
+def test_new_leader_finds_the_search_path_without_splitting_the_environment(monkeypatch):
+    cluster = create_cluster()
+    variables = inheritance.pack_variables({b"MY_PATH": b"/other", b"PATH": b"/opt/bin", b"PATHS": b"/other"})
+    command = replace(COMMAND, inheritance=inheritance.Inheritance(variables=variables))
+    spec = UrgentSpec(id="u", nodes=1, command=command, start_after_s=500, deadline_s=600, walltime_s=60)
+    cluster.scheduler.request_urgent(spec, Principal("user", "admin"), cluster.now_s, check_program=True)
+    cluster.advance_time(1)
+    monkeypatch.delattr(inheritance, "_VARIABLES_PATTERN")  # Only the split uses it.
+    cluster.elect_leader()
+    assert cluster.scheduler.get_run("urgent", "u").program_check.query.search_path == "/opt/bin"

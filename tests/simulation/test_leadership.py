@@ -7,7 +7,7 @@ import pytest
 
 from nodelease.config import SchedulerReplica, SiteConfig, Timeouts
 from nodelease.protocol.message import Command
-from nodelease.protocol.resources import Principal, UrgentSpec
+from nodelease.protocol.resources import PilotSpec, Principal, UrgentSpec
 from tests.simulation.faults.checker import Checker
 from tests.simulation.faults.cluster import SERVICE_HOST_NAMES, Cluster
 from tests.simulation.faults.event_loop import EventLoop
@@ -276,3 +276,16 @@ def test_request_with_a_short_deadline_starts_under_gray_faults(is_leader_cut_of
     cluster.request_urgent(deadline_s=3)
     cluster.advance_time(10)
     assert cluster.site.checker.counts["ranks"] == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pilot first waits for node_timeout_s")
+def test_pilot_soon_leaves_a_service_host_that_is_cut_off_from_the_nodes():
+    cluster = GrayCluster(0)
+    leader = cluster.get_leader().leader
+    spec = PilotSpec(name="tomo", nodes=NODE_COUNT)
+    pilot = leader.scheduler.submit_pilot(spec, "user", bytes(32), leader.clock.read_time_s(), is_admin=True)
+    leader.request_step()
+    cluster.advance_time(5)
+    cluster.set_fault("cut_from_nodes", host_name := pilot.record.incarnation.service_host)
+    cluster.advance_time(FAILOVER_S)
+    assert pilot.record.incarnation.service_host != host_name

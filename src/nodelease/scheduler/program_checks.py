@@ -12,7 +12,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from nodelease.protocol.containers import is_image_path
-from nodelease.protocol.inheritance import unpack_variables
+from nodelease.protocol.inheritance import find_variables
 from nodelease.protocol.message import Command
 from nodelease.protocol.node import MAX_QUERY_LENGTH, ProgramAnswer, ProgramQuery
 from nodelease.protocol.resources import UrgentSpec
@@ -50,7 +50,7 @@ def _build_query(query_id: int, user: str, command: Command, spec: UrgentSpec) -
     """Return None if no message can carry the query: it is too long, or not UTF-8."""
     if not command.argv:
         return None
-    variables = unpack_variables(command.inheritance) | command.environment
+    variables = find_variables(command.inheritance, ("PATH", *LOADER_VARIABLE_NAMES)) | command.environment
     loader_variables = {name: variables[name] for name in LOADER_VARIABLE_NAMES if name in variables}
     program, directory, search_path = command.argv[0], command.working_directory, variables.get("PATH")
     image_path = spec.container if spec.container and is_image_path(spec.container) else None
