@@ -38,6 +38,8 @@ repeats the lookups since the last snapshot.
 
 ## Limits
 
+[A later fix](glob-omits-results-on-nfs.md) avoids the rename on NFS, so these apply only to a result whose files cannot be linked.
+
 The pilot knows only the node that recorded the success. It does not know another agent on that kernel, a machine where someone has read
 the attempt's directory, the first writer of a result that a restore has forgotten, or results in a snapshot of release 0.5.0. An agent of
 that release confirms no lookup, so its list grows until it is upgraded. The NFS check ([check_nfs.py](../../tests/pilot/check_nfs.py)) runs the

@@ -16,6 +16,8 @@ from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.protocol.attempts import Authority
 from nodelease.protocol.tasks import Submission, TaskSpec
 from nodelease.results.directories import PARENT_RETRY_DURATION_S, publish_attempt, revalidate_directories
+from nodelease.results.publication import PublicationRequest, StagedAttempt
+from nodelease.results.publisher import handle_request
 from tests.pilot.test_lease_permits import RESTORED_EPOCH, has_permit
 from tests.pilot.test_publisher import append_success, append_tasks
 
@@ -107,3 +109,15 @@ def test_glob_of_a_dependent_needs_the_revalidation_of_its_launch(is_revalidated
         row_count = len(glob.glob(f"{directory}/*/rows"))
     print(f"{is_revalidated=} {row_count=}")
     assert (row_count == PARENT_COUNT) == is_revalidated
+
+
+def test_glob_finds_every_result_that_the_publisher_has_linked():
+    attempts = [StagedAttempt("/srv/head/linked/.attempts-p", id, 1) for id in range(1, PARENT_COUNT + 1)]
+    for attempt in attempts:
+        os.makedirs(directory := f"/srv/node/linked/.attempts-p/{attempt.task_id}.1/parts")
+        Path(directory, "rows").touch()
+    assert len(handle_request(PublicationRequest(attempts, queue_id="p-a")).settled_task_ids) == PARENT_COUNT
+    with change_directory_continually("/srv/node/linked/.attempts-p"):
+        assert len(glob.glob("/srv/node/linked/*/parts/rows")) == PARENT_COUNT
+    assert len(glob.glob("/srv/node/linked/.attempts-p/*.1/parts/rows")) == PARENT_COUNT
+    assert len(os.listdir("/srv/head/linked/.attempts-p")) == PARENT_COUNT

@@ -20,6 +20,7 @@ from nodelease.protocol.attempts import Authority, Outcome, ResultTarget
 from nodelease.protocol.errors import ConflictError, NotFoundError
 from nodelease.protocol.message import Command
 from nodelease.protocol.tasks import Submission, TaskSpec
+from nodelease.results import linked_tree, publisher
 from nodelease.results.attempt_directory import prepare_attempt
 from nodelease.results.directories import (
     RECEIPT_NAME,
@@ -95,6 +96,42 @@ def test_publication_is_not_settled_until_its_link_exists(tmp_path, monkeypatch)
     assert not reply.settled_task_ids | reply.missing_task_ids | reply.unmoved_task_ids
     assert handle_request(request).settled_task_ids == {1}
     assert (tmp_path / ".attempts-p/1.1/value").read_text() == "first"
+
+
+def publish_on_nfs(directory, monkeypatch):
+    monkeypatch.setattr(publisher, "find_file_system_type", lambda _: "nfs4")
+    attempt = StagedAttempt(f"{directory}/.attempts-p", 1, 1, None, format_marker_suffix("p-a", 1))
+    return handle_request(PublicationRequest([attempt], queue_id="p-a"))
+
+
+@pytest.mark.parametrize("has_hard_links", [True, False])
+def test_result_on_nfs_has_the_same_files_in_new_directories(tmp_path, monkeypatch, has_hard_links):
+    """Another machine may have cached the attempt's directories."""
+    run_attempt(tmp_path, "first")
+    path = tmp_path / ".attempts-p/1.1"
+    script = "mkdir -p a/empty; echo x > a/rows; ln -s a link; ln -s none dangling; chmod 550 a ."
+    subprocess.run(script, shell=True, cwd=path, check=True)
+    command = ["find", "-mindepth", "1", "!", "-name", RECEIPT_NAME, "-printf", "%p %M %l %T@\\n"]
+    entries = sorted(subprocess.check_output(command, cwd=path).splitlines())
+    inodes = {name: (path / name).stat().st_ino for name in (".", "a", "a/rows")}
+    if not has_hard_links:
+        monkeypatch.setattr(os, "link", Mock(side_effect=OSError(errno.EPERM, "no links")))
+    assert publish_on_nfs(tmp_path, monkeypatch).settled_task_ids == {1}
+    assert sorted(subprocess.check_output(command, cwd=tmp_path / "1").splitlines()) == entries
+    new_names = [name for name, inode in inodes.items() if (tmp_path / "1" / name).stat().st_ino != inode]
+    assert new_names == [".", "a"] * has_hard_links
+    assert path.resolve() == (tmp_path / "1").resolve() and path.stat().st_mode & 0o777 == 0o550
+    assert (path / "a/rows").stat().st_nlink == 1 and not list(path.parent.glob("tmp.*"))
+
+
+def test_interrupted_publication_on_nfs_counts_as_moved_and_is_completed(tmp_path, monkeypatch):
+    run_attempt(tmp_path, "first")
+    with monkeypatch.context() as patch:
+        patch.setattr(linked_tree, "delete_source", Mock(side_effect=OSError(errno.EIO, "failed")))
+        reply = publish_on_nfs(tmp_path, monkeypatch)
+    assert not reply.settled_task_ids | reply.missing_task_ids | reply.unmoved_task_ids
+    assert publish_on_nfs(tmp_path, monkeypatch).settled_task_ids == {1}
+    assert (tmp_path / ".attempts-p/1.1").is_symlink() and (tmp_path / "1/value").read_text() == "first"
 
 
 def test_link_to_a_deleted_result_is_not_published_and_yields_to_a_new_attempt(tmp_path):

@@ -26,6 +26,7 @@ from typing import TYPE_CHECKING
 from nodelease.files import sync_path
 from nodelease.protocol.errors import ConflictError, NodeleaseError, NotFoundError
 from nodelease.protocol.message import Command
+from nodelease.results import linked_tree
 
 if TYPE_CHECKING:  # Every agent imports this module.
     from nodelease.protocol.tasks import TaskSpec
@@ -133,6 +134,7 @@ def publish_attempt(
     task_digest: str = "",
     *,
     queue_id: str = "",
+    is_nfs: bool = False,
 ) -> bool:
     """Publish the recorded `attempt`, under `original_id` for a resubmitted task, and delete earlier ones.
 
@@ -145,14 +147,14 @@ def publish_attempt(
     receipt = format_receipt(queue_id, original_id or task_id, task_digest) if queue_id else b""
     try:
         try:
-            _rename_attempt(recorded_path, target_path, marker_suffix, receipt)
+            _rename_attempt(recorded_path, target_path, marker_suffix, receipt, is_nfs)
         except OSError:
             with contextlib.suppress(OSError):
                 revalidate_directories(reversed(recorded_path.parents))
             if _is_published(recorded_path, target_path, marker_suffix, receipt):
                 _link_result(recorded_path, target_path)
                 return False
-            _rename_attempt(recorded_path, target_path, marker_suffix, receipt)
+            _rename_attempt(recorded_path, target_path, marker_suffix, receipt, is_nfs)
     except OSError as error:
         is_missing = isinstance(error, FileNotFoundError) and os.path.isdir(staging_directory)
         is_refused = error.errno in _REFUSAL_ERRNOS
@@ -167,6 +169,8 @@ def publish_attempt(
 def _link_result(recorded_path: Path, target_path: Path) -> None:
     """The rename has taken effect, so an error is neither a refusal nor an absence."""
     try:
+        if _is_linked_source(recorded_path, target_path):
+            linked_tree.delete_source(recorded_path)
         recorded_path.symlink_to(f"../{target_path.name}")
     except (FileExistsError, FileNotFoundError):  # A repetition, or the user has deleted the directory.
         pass
@@ -175,10 +179,21 @@ def _link_result(recorded_path: Path, target_path: Path) -> None:
             raise NodeleaseError(f"cannot link {recorded_path} to {target_path}: {error.strerror}") from None
 
 
-def has_staged_attempt(attempt_path: Path | str) -> bool:
-    """Return True only with proof that the attempt's directory has not been renamed."""
+def _is_linked_source(recorded_path: Path, target_path: Path) -> bool:
+    """Return whether `publish_links` has published the directory, which then shares its receipt's inode."""
+    try:
+        is_directory = stat.S_ISDIR(recorded_path.lstat().st_mode)
+        return is_directory and (recorded_path / RECEIPT_NAME).samefile(target_path / RECEIPT_NAME)
+    except (FileNotFoundError, NotADirectoryError, PermissionError):
+        return False
+
+
+def has_staged_attempt(recorded_path: Path, target_path: Path) -> bool:
+    """Return True only with proof that the attempt's directory has not been published."""
     with contextlib.suppress(OSError):
-        return os.path.lexists(attempt_path) and not is_result_link(attempt_path)
+        return os.path.lexists(recorded_path) and not (
+            is_result_link(recorded_path) or _is_linked_source(recorded_path, target_path)
+        )
     return False
 
 
@@ -223,10 +238,12 @@ def _is_published(recorded_path: Path, target_path: Path, marker_suffix: str, re
         return found_receipt == receipt
     # Publishers up to release 0.5.0 wrote no receipt.
     has_marker = not marker_suffix or Path(f"{recorded_path}{marker_suffix}").exists()
-    return has_marker and target_path.exists() and not has_staged_attempt(recorded_path)
+    return has_marker and target_path.exists() and not has_staged_attempt(recorded_path, target_path)
 
 
-def _rename_attempt(recorded_path: Path, target_path: Path, marker_suffix: str, receipt: bytes) -> None:
+def _rename_attempt(
+    recorded_path: Path, target_path: Path, marker_suffix: str, receipt: bytes, is_nfs: bool
+) -> None:
     if marker_suffix:
         os.stat(f"{recorded_path}{marker_suffix}")
     mode = recorded_path.lstat().st_mode
@@ -238,9 +255,10 @@ def _rename_attempt(recorded_path: Path, target_path: Path, marker_suffix: str, 
     is_protected = stat.S_ISDIR(mode) and mode & stat.S_IRWXU != stat.S_IRWXU
     if is_protected:
         recorded_path.chmod(stat.S_IMODE(mode) | stat.S_IRWXU)
-    if receipt and stat.S_ISDIR(mode):
+    if has_receipt := bool(receipt) and stat.S_ISDIR(mode):
         _write_receipt(recorded_path, receipt)
-    recorded_path.rename(target_path)
+    if not (is_nfs and has_receipt and linked_tree.publish_links(recorded_path, target_path)):
+        recorded_path.rename(target_path)
     if is_protected:
         target_path.chmod(stat.S_IMODE(mode))
 

@@ -10,6 +10,7 @@ import msgspec
 
 from nodelease import linux
 from nodelease.files import sync_path
+from nodelease.mounts import find_file_system_type
 from nodelease.protocol.errors import ConflictError, NodeleaseError, NotFoundError
 from nodelease.results.directories import (
     has_staged_attempt,
@@ -39,23 +40,31 @@ def _sync_publications(staging_directory: str) -> None:
 
 def handle_request(request: PublicationRequest) -> PublicationReply:
     reply = PublicationReply()
+    directories = {attempt[0] for attempt in request.attempts}
+    is_nfs = {each: find_file_system_type(each) in ("nfs", "nfs4") for each in directories}
     futures = [
-        _threads.submit(publish_attempt, *each, queue_id=request.queue_id) for each in request.attempts
+        _threads.submit(publish_attempt, *each, queue_id=request.queue_id, is_nfs=is_nfs[each[0]])
+        for each in request.attempts
     ]
-    for (staging_directory, task_id, attempt, *_), future in zip(request.attempts, futures, strict=True):
+    for (staging_directory, task_id, attempt, original_id, *_), future in zip(
+        request.attempts, futures, strict=True
+    ):
         try:
             future.result()
             reply.settled_task_ids.add(task_id)
         except NodeleaseError as error:
             if isinstance(error, NotFoundError):
                 reply.missing_task_ids.add(task_id)
-            elif has_staged_attempt(f"{staging_directory}/{task_id}.{attempt}"):
+            elif has_staged_attempt(
+                Path(staging_directory, f"{task_id}.{attempt}"),
+                Path(staging_directory).with_name(str(original_id or task_id)),
+            ):
                 reply.unmoved_task_ids.add(task_id)
                 if isinstance(error, ConflictError):
                     reply.refused_task_ids.add(task_id)
             reply.rename_errors[task_id] = str(error)
             reply.errors.append(str(error))
-    for staging_directory in {attempt[0] for attempt in request.attempts}:
+    for staging_directory in directories:
         try:
             _sync_publications(staging_directory)
         except OSError as error:
