@@ -8,4 +8,4 @@
 - **Rejected:** Accepting a cached token for renewals would let a revoked one keep its workers. A probe of the store would miss an
   outage of an OIDC issuer or of the name service.
 - **Cost:** A dead client's tasks and workers run for that much longer.
-- **Tests:** `tests/pilot/test_authentication.py`, `test_submission_leases.py` and `test_worker_pool.py`.
+- **Tests:** `tests/cluster/test_client_leases.py`, `tests/pilot/test_authentication.py`, `test_submission_leases.py` and `test_worker_pool.py`.
