@@ -254,19 +254,55 @@ def test_wait_ends_with_pilot_or_at_timeout(mock_api, create_client):
     assert client.wait_for_tasks("tomo") == summary
 
 
-def test_task_wait_ends_when_every_server_is_gone(mock_api):
+def test_task_wait_outlasts_timeout_s_and_ends_when_every_server_stays_gone(mock_api, monkeypatch):
+    monkeypatch.setattr("nodelease.client.waiting.OUTAGE_TIMEOUT_S", 5)
     summary = TaskSummary({"queued": 2}, is_pilot_active=True)
     endpoint = mock_api.start_server(
         create_route("GET", "/v1/pilots/tomo/tasks/summary", lambda _: summary),
         create_route("POST", "/v1/pilots/tomo/open", lambda _: create_pilot(endpoint)),
     )
-    client = mock_api.create_client(endpoint, timeout_s=3)
+    client, started_at_s = mock_api.create_client(endpoint, timeout_s=3), read_clock_s()
     with pytest.raises(UnavailableError, match="Connection refused"):
         client.wait_for_tasks("tomo", on_progress=lambda _: mock_api.stop_server(endpoint))
+    assert read_clock_s() - started_at_s > 4.5
     started_at_s = read_clock_s()
     with pytest.raises(UnavailableError):  # A later call gets its own `timeout_s` to find the pilot again.
         client.get_task_summary("tomo")
     assert read_clock_s() - started_at_s > 2.5
+
+
+def test_first_call_is_retried_for_its_timeout(mock_api):
+    client, started_at_s = mock_api.create_client(mock_api.reserve_closed_port(), timeout_s=4), read_clock_s()
+    with pytest.raises(UnavailableError, match="Connection refused"):
+        client.list_nodes()
+    assert read_clock_s() - started_at_s > 3.5
+
+
+EXITING_PROGRAM = """
+import atexit, sys
+from nodelease import Client
+
+class Resource:
+    def __init__(self):
+        self.client = Client(sys.argv[1], timeout_s=120)
+        self.client.list_nodes()
+        atexit.register(self.client.list_nodes)
+
+    def __del__(self):
+        self.client.close()
+        self.client.list_nodes()
+
+resource = Resource()
+"""
+
+
+def test_call_works_during_the_exit_of_the_interpreter(mock_api):
+    calls = []
+    endpoint = mock_api.start_server(create_route("GET", "/v1/nodes", lambda _: calls.append(1) or []))
+    config_path = mock_api.write_config(endpoint)
+    command = [sys.executable, "-c", EXITING_PROGRAM, config_path]
+    process = subprocess.run(command, capture_output=True, text=True, check=True, timeout=120)
+    assert process.stderr == "" and len(calls) >= 3
 
 
 def test_urgent_request_keeps_id_and_first_send_time_when_leader_freezes(mock_api, create_client):

@@ -31,17 +31,16 @@ with Client() as client:
     signal.sigwait([signal.SIGTERM])
     pathlib.Path("state").write_text(client.get_task("tomo", 1).state)
 """
-# The scheduler ends as at the expiry of its lease, and its restart takes longer than `NO_SERVER_TIMEOUT_S`.
+# The scheduler ends as at the expiry of its lease, and its restart takes 4 s.
 SLOW_RESTART_PROGRAM = """
 import os, pathlib, select, signal, threading
 from nodelease import Client
-from nodelease.client.session import NO_SERVER_TIMEOUT_S
 from nodelease.linux import list_children, open_pidfd, read_proc_file
 pid = next(pid for pid in list_children(os.getppid()) if b"=scheduler" in read_proc_file(f"{pid}/cmdline"))
 pidfd = open_pidfd(list_children(pid)[0])
 os.kill(pid, signal.SIGKILL)
 select.select([pidfd], [], [])
-threading.Timer(NO_SERVER_TIMEOUT_S + 1, pathlib.Path("restart").touch).start()
+threading.Timer(4, pathlib.Path("restart").touch).start()
 with Client(timeout_s=120) as client:
     assert len(client.list_nodes()) == 1
 """

@@ -13,6 +13,7 @@ from collections.abc import Coroutine, Sequence
 from typing import Any
 
 from nodelease.client.config import ClientConfig
+from nodelease.client.fork_safety import ForkSafeSocket, delay_forks
 from nodelease.client.resolver import Resolver
 from nodelease.client.thread_task import ThreadTask, wait_for_first_task
 from nodelease.client.transport import (
@@ -35,7 +36,9 @@ from nodelease.protocol.identifiers import QUEUE_ID_HEADER
 class BlockingTransport:
     def __init__(self, config: ClientConfig) -> None:
         self._config = config
-        self._context = create_tls_context(config)
+        with delay_forks():
+            self._context = create_tls_context(config)
+        self._context.sslsocket_class = ForkSafeSocket
         self.headers = create_headers(config)
         self._resolver = Resolver()
         # Keyed by pid too, because a forked child must not write to its parent's TLS sessions.
@@ -67,7 +70,8 @@ class BlockingTransport:
                     _close_connections(idle)
                     if isinstance(error, ConnectionError | ssl.SSLError) and read_clock_s() < failure_time_s:
                         continue
-                reload_authorities(self._context, self._config, error)
+                with delay_forks():
+                    reload_authorities(self._context, self._config, error)
                 raise
             idle.append(connection)
             if self._idle.get((os.getpid(), address)) is not idle:  # `close` was called meanwhile.
@@ -126,7 +130,11 @@ class BlockingTransport:
                 set_path_timeouts(tcp_socket, path_timeouts)
                 tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 tcp_socket.settimeout(min(get_timeout(deadline_s), timeout_s))
-                connection.sock = self._context.wrap_socket(tcp_socket, server_hostname=connection.host)
+                with delay_forks():
+                    connection.sock = self._context.wrap_socket(
+                        tcp_socket, server_hostname=connection.host, do_handshake_on_connect=False
+                    )
+            connection.sock.do_handshake()
         tls_socket = connection.sock
         set_path_timeouts(tls_socket, path_timeouts)
         tls_socket.settimeout(get_timeout(deadline_s))

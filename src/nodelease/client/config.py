@@ -13,8 +13,6 @@ from nodelease.config import Seconds, Section, load_toml
 from nodelease.protocol.errors import InvalidInputError
 
 CONFIG_VARIABLE = "NODELEASE_CONFIG"
-# If it is 1, a scheduler that refuses connections is being restarted. 0.5.0 would reject a configuration key.
-RESTARTS_VARIABLE = "NODELEASE_EXPECT_RESTARTS"
 
 
 class ClientConfig(Section, frozen=True, kw_only=True):

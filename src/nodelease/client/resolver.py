@@ -2,7 +2,8 @@
 
 import contextlib
 import socket
-import threading
+
+from nodelease.client.thread_task import start_daemon_thread
 
 
 class Resolver:
@@ -30,9 +31,8 @@ class Resolver:
             except OSError as error:
                 errors.append(error)
 
-        thread = threading.Thread(target=update_addresses, name="nodelease-resolver", daemon=True)
-        thread.start()
-        if host not in self._addresses:
+        thread = start_daemon_thread(update_addresses)
+        if thread is not None and host not in self._addresses:
             thread.join(timeout_s)
         if host not in self._addresses:
             raise errors[0] if errors else TimeoutError(f"no address for {host=} within {timeout_s=:.2f}")

@@ -21,7 +21,7 @@ from urllib.parse import urlencode, urlsplit
 
 import msgspec
 
-from nodelease.client.config import RESTARTS_VARIABLE, ClientConfig, LoginConfig
+from nodelease.client.config import ClientConfig, LoginConfig
 from nodelease.client.leader_watch import LeaderWatch
 from nodelease.client.specs import DurationLike, encode_json
 from nodelease.client.transport import PathTimeouts, Response, Transport, create_headers, get_address
@@ -36,7 +36,6 @@ RESPONSE_TIMEOUT_S = 0.75  # Beyond the long poll. It doubles for a server each 
 TIMEOUT_PER_BYTE_S = 1e-6  # The allowance for sending and committing a large submission.
 TIMEOUT_COOLDOWN_S = 0.5  # After a timeout the other replicas are asked first: they may be electing.
 FAILOVER_TIME_S = 1.25  # From the send that timed out. An earlier retry would wait for a dead leader again.
-NO_SERVER_TIMEOUT_S = 3.0  # Replaces `timeout_s` while no connection has ever been accepted.
 PILOT_OPEN_WAIT_S = 1.0  # The leader waits this long for a pilot's process to start.
 PILOT_LOOKUP_TIMEOUT_S = 2.0  # After it, the pilot's last known endpoint is tried again.
 LOST_HOST_SILENCE_S = 1.0  # Then a long poll at a pilot or a relay tests whether that machine is up.
@@ -79,9 +78,9 @@ class Session:
         self._leader_watch = LeaderWatch(transport, self._replicas)
         self._relayed_leader, self._relay_end_s = "", -math.inf
         self._pilot_addresses: dict[str, str] = {}
-        self._is_server_expected = os.environ.get(RESTARTS_VARIABLE) == "1"
-        self._refused_since_s = math.inf  # Since then, no address has answered or timed out.
-        self._config, self._renewal_lock = config, threading.Lock()
+        self._config = config
+        # By pid, because a forked child lacks the thread that holds its parent's lock.
+        self._renewal_locks: dict[int, threading.Lock] = {}
         self._renewal_time = self._expiry_time = math.inf
         if isinstance(config, LoginConfig):
             self._schedule_renewal(config.expiry_time)
@@ -96,8 +95,9 @@ class Session:
         from nodelease.client.login import request_token
 
         is_expired = time.time() >= self._expiry_time
-        if not self._renewal_lock.acquire(blocking=False):
-            while is_expired and self._renewal_lock.locked():
+        lock = self._renewal_locks.setdefault(os.getpid(), threading.Lock())
+        if not lock.acquire(blocking=False):
+            while is_expired and lock.locked():
                 await self.transport.sleep(MIN_BACKOFF_S)
             return
         try:
@@ -108,7 +108,7 @@ class Session:
         except NodeleaseError:  # The call has the present token, and fails if that has expired.
             self._schedule_renewal(self._expiry_time)
         finally:
-            self._renewal_lock.release()
+            lock.release()
 
     async def request(
         self,
@@ -164,31 +164,19 @@ class Session:
                 pilot is not None,
                 watches_leader,
             )
-            response = await self._send_call(call, pilot, started_at_s, deadline_s)
+            response = await self._send_call(call, pilot, deadline_s)
         if pilot is not None and queue_ids is not None and response.queue_id:
             queue_ids.setdefault(pilot, response.queue_id)
         return _decode_response(response, result_type)
 
-    async def _send_call(
-        self, call: _Call, pilot: str | None, started_at_s: float, deadline_s: float | None
-    ) -> Response:
-        def is_server_absent(time_s: float) -> bool:
-            has_timed_out = deadline_s is None and time_s >= started_at_s + NO_SERVER_TIMEOUT_S
-            return has_timed_out and not self._is_server_expected
-
-        def is_cluster_stopped(time_s: float) -> bool:
-            """In a failover, the pilot or a replica accepts connections."""
-            return time_s >= max(self._refused_since_s, started_at_s) + self.timeout_s
-
+    async def _send_call(self, call: _Call, pilot: str | None, deadline_s: float | None) -> Response:
         if pilot is None:
             first_address = self._leader
             self._leader, response = await self._retry(
-                call, lambda index: self._get_replica(first_address, index), is_server_absent
+                call, lambda index: self._get_replica(first_address, index)
             )
         else:
-            _, response = await self._retry(
-                call, lambda index: self._locate_pilot(pilot, index, deadline_s), is_cluster_stopped
-            )
+            _, response = await self._retry(call, lambda index: self._locate_pilot(pilot, index, deadline_s))
         return response
 
     async def sleep_until(self, time_s: float) -> None:
@@ -229,15 +217,14 @@ class Session:
         self,
         call: _Call,
         select_address: Callable[[int], Awaitable[str]],
-        should_abort: Callable[[float], bool],
     ) -> tuple[str, Response]:
-        """Return the first final response, and its address. `should_abort` gets the next attempt's time."""
+        """Return the first final response, and its address."""
         attempt_index = 0
         while (answer := await self._follow_redirects(call, await select_address(attempt_index))) is None:
             attempt_index += 1
             backoff_s = min(MIN_BACKOFF_S * max(0, attempt_index - 2), MAX_BACKOFF_S) * random.uniform(0.5, 1)
             resume_at_s = read_clock_s() + backoff_s
-            if resume_at_s >= call.deadline_s or should_abort(resume_at_s):
+            if resume_at_s >= call.deadline_s:
                 failures = "; ".join(f"{address}: {failure}" for address, failure in call.failures.items())
                 raise UnavailableError(
                     f"no answer to {call.method} {call.target.partition('?')[0]} ({failures})"
@@ -285,21 +272,16 @@ class Session:
             response = await self._exchange(call, address, target, call.response_timeout_s * 2**timeout_count)
         except (OSError, http.client.HTTPException) as error:
             call.unreachable_addresses.add(address)
-            if isinstance(error, ConnectionRefusedError):
-                self._refused_since_s = min(self._refused_since_s, now_s)
             if isinstance(error, TimeoutError):
-                self._refused_since_s = math.inf
                 retry_at_s = max(read_clock_s() + TIMEOUT_COOLDOWN_S, now_s + FAILOVER_TIME_S)
                 is_only_replica = self._replicas == [address]  # No other replica can be asked meanwhile.
                 call.timeouts[address] = (timeout_count + 1, now_s if is_only_replica else retry_at_s)
                 call.failures.setdefault(address, "timed out")
-                self._is_server_expected = True  # A server that times out may be busy, not absent.
             elif isinstance(error, ssl.SSLCertVerificationError):
                 call.failures[address] = f"its certificate is rejected, check ca_file: {error.verify_message}"
             else:
                 call.failures[address] = _describe_failure(error)
             return None
-        self._is_server_expected, self._refused_since_s = True, math.inf
         call.unreachable_addresses.discard(address)
         if address == self._relayed_leader and response.status != http.HTTPStatus.TEMPORARY_REDIRECT:
             self._relay_end_s = -math.inf

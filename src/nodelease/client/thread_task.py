@@ -1,11 +1,26 @@
 """A coroutine on a thread. `concurrent.futures` would add `logging` to the start of every command."""
 
+import sys
 import threading
-from collections.abc import Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from typing import Generic
 
 from nodelease.client.transport import ResultT
 from nodelease.protocol.coroutines import run_synchronously
+
+
+def start_daemon_thread(function: Callable[[], None]) -> threading.Thread | None:
+    """During the interpreter's exit no thread can start. Then call `function`, and return None."""
+    if not sys.is_finalizing():
+        try:
+            (thread := threading.Thread(target=function, name="nodelease-client", daemon=True)).start()
+        except RuntimeError as error:
+            if "interpreter shutdown" not in str(error):  # Python 3.12 refuses it from `atexit` on.
+                raise
+        else:
+            return thread
+    function()
+    return None
 
 
 class ThreadTask(Generic[ResultT]):
@@ -18,7 +33,7 @@ class ThreadTask(Generic[ResultT]):
         self._error: BaseException | None = None
         self._is_done = False
         try:
-            threading.Thread(target=self._run_coroutine, args=(coroutine,), daemon=True).start()
+            start_daemon_thread(lambda: self._run_coroutine(coroutine))
         except RuntimeError:
             coroutine.close()  # Otherwise Python warns that it was never awaited.
             raise

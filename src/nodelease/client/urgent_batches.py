@@ -52,7 +52,8 @@ class UrgentBatches:
             or batch.byte_count + len(body) >= MAX_BATCH_BYTES
         ):
             batch = self._open_batches[key] = _Batch()
-            batch.task = asyncio.create_task(self._send_batch(key, batch, post))
+            # The loop's task factory may be eager, and would send the batch while it is empty.
+            batch.task = asyncio.Task(self._send_batch(key, batch, post))
         batch.bodies.append(body)
         batch.byte_count += len(body) + 1
         answer: asyncio.Future[Response | None] = asyncio.get_running_loop().create_future()

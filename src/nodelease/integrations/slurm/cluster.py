@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from nodelease import Client
-from nodelease.client.config import CONFIG_VARIABLE, RESTARTS_VARIABLE
+from nodelease.client.config import CONFIG_VARIABLE
 from nodelease.integrations.slurm.allocation import BatchAllocation
 from nodelease.integrations.slurm.lease import renew_lease, start_process
 from nodelease.integrations.slurm.state import JobStateDirectory, get_node_name
@@ -83,7 +83,6 @@ class JobCluster:
                 cleanup.callback(self._stop_work)
                 self._resume_nodes()
                 environment = {**os.environ, CONFIG_VARIABLE: str(self._state.client_config_path)}
-                environment[RESTARTS_VARIABLE] = "1"  # See `_restart_expired_daemon`.
                 watchdog = subprocess.Popen(_WATCHDOG_COMMAND, stdin=subprocess.PIPE, process_group=0)
                 cleanup.callback(watchdog.communicate)
                 process = start_process(argv, env=environment, process_group=watchdog.pid)
