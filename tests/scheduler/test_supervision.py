@@ -1,12 +1,15 @@
 """Failed ranks, silent nodes, stops and extensions, with the default timeouts on virtual time."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
 from nodelease.config import Timeouts
 from nodelease.protocol.errors import ConflictError, InvalidInputError, UnavailableError
-from nodelease.protocol.node import NodeReport, PendingExit, Revoke, RevokedLog
+from nodelease.protocol.node import PENDING_COPY_ERROR, NodeReport, PendingExit, Revoke, RevokedLog
 from nodelease.protocol.resources import NodeSelection
+from nodelease.scheduler.api import run_logs
 from nodelease.scheduler.nodes import disconnect_agent
 from nodelease.scheduler.owners.runs import validate_extension
 from tests.scheduler.harness import NEVER_S, Cluster, ModelAgent
@@ -243,6 +246,36 @@ def test_node_is_free_while_clients_wait_for_its_log(cluster, kind, is_revoked, 
         cluster.scheduler.handle_agent_message(name, report, cluster.now_s)
     run = cluster.get_run(run_id)
     assert (run.state, run.ranks[0].output_error) == ("succeeded", error or None)
+
+
+@pytest.mark.parametrize("cause", ["cancel", "walltime", "exit"])
+@pytest.mark.parametrize("is_synced_first", [False, True])
+@pytest.mark.parametrize("error", ["", "no space"])
+def test_every_end_of_a_rank_has_the_result_of_its_logs_sync(cluster, cause, is_synced_first, error):
+    run_id, [name] = cluster.start_run("job", 1)
+    run, agent = cluster.scheduler.get_run("job", run_id), cluster.agents[name]
+    epoch, build_report = agent.epoch, agent.build_report
+    fields = {"command_epoch": epoch, "output_error": error if is_synced_first else PENDING_COPY_ERROR}
+    fields |= {"walltime": {"end_reason": "end_time"}, "exit": {"exit_code": 0}}.get(cause, {})
+    agent.build_report = lambda now_s: replace(build_report(now_s), **fields)
+    if cause == "cancel":
+        cluster.scheduler.cancel_run(run, cluster.now_s)
+    cluster.run_for(3)
+    assert (run.ranks, run.stopping_ranks, bool(run.syncing_ranks)) == ({}, {}, not is_synced_first)
+    agent.revoked_logs = (RevokedLog(epoch, False, error),)
+    cluster.run_for(1)
+    assert (run.syncing_ranks, cluster.get_run(run_id).ranks[0].output_error) == ({}, error or None)
+
+
+def test_log_of_a_lost_rank_that_wrote_nothing_is_empty(cluster, monkeypatch):
+    run_id, [name] = cluster.start_run("job", 1)
+    run, cluster.agents[name].is_muted = cluster.scheduler.get_run("job", run_id), True
+    cluster.scheduler.cancel_run(run, cluster.now_s)
+    cluster.run_for(TIMEOUTS.node_timeout_s + 1)
+    assert cluster.get_states(run_id) == ("cancelled", ["lost"])
+    monkeypatch.setattr(run_logs, "require_mounted_directory", lambda _: None)
+    log_file = run_logs._locate_log(SimpleNamespace(scheduler=cluster.scheduler), run, 0, None)
+    assert log_file.read_chunk(cluster.scheduler.ledger.config, 0, 100) == b""
 
 
 def test_exit_of_another_command_does_not_complete_a_log(cluster):

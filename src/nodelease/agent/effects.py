@@ -9,7 +9,6 @@ from nodelease.protocol.attempts import AgentToPilot, AttemptId, Outcome, Outcom
 from nodelease.protocol.message import Command, Message, Part, SignalTarget
 from nodelease.protocol.node import NodeReport
 
-PENDING_COPY_ERROR = "its copy to output_directory was still in progress when the command's end was recorded"
 RANK_ATTEMPT_ID = AttemptId(0, 0)  # Identifies the command of a Grant. Attempts of tasks count from 1.
 
 

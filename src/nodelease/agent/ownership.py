@@ -15,7 +15,6 @@ from nodelease.agent.deadlines import (
     ORDERLY_END_LEAD_S,
 )
 from nodelease.agent.effects import (
-    PENDING_COPY_ERROR,
     RANK_ATTEMPT_ID,
     PreemptAttempt,
     ResourceLimits,
@@ -26,6 +25,7 @@ from nodelease.gpus import create_gpu_variables
 from nodelease.protocol.attempts import AttemptId, Authority, Launch, Outcome, OutcomeKind, RejectReason
 from nodelease.protocol.message import Command, LeaseTimeouts
 from nodelease.protocol.node import (
+    PENDING_COPY_ERROR,
     EndReason,
     Grant,
     NodeDescription,
@@ -231,6 +231,7 @@ class Ownership:
         has_ended = self.end_reason is not None and not self._may_have_exited(now_s)
         if (self.log_sync_count and self.is_revoked) or (is_log_slow and has_ended):
             report.output_error = report.output_error or PENDING_COPY_ERROR
+            self.has_reported_pending_log = True
         elif self.log_sync_count or self._may_have_exited(now_s):
             if self.log_sync_count and now_s >= self.pending_exit_at_s and self.exit_code is not None:
                 report.pending_exit = PendingExit(self.exit_code, self.output_error or PENDING_COPY_ERROR)

@@ -99,6 +99,7 @@ class PendingExit(Part, frozen=True):
     output_error: str
 
 
+PENDING_COPY_ERROR = "its copy to output_directory was still in progress when the command's end was recorded"
 LOG_WAIT_TIMEOUT_S = 12.0  # For a `RevokedLog`. A live agent reports the result of a sync within 10 s.
 
 

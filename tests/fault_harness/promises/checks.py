@@ -5,7 +5,7 @@ import signal
 from collections import Counter
 from itertools import pairwise, zip_longest
 
-from nodelease.agent.effects import PENDING_COPY_ERROR
+from nodelease.protocol.node import PENDING_COPY_ERROR
 from nodelease.results.directories import STAGING_VARIABLE
 from tests.fault_harness.promises import command_checks, supervision_checks, time_checks, world_checks
 from tests.fault_harness.promises.queries import (

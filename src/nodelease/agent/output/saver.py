@@ -12,11 +12,11 @@ from msgspec.structs import replace
 
 from nodelease.agent.account import FileOwner
 from nodelease.agent.deadlines import RANK_LOG_TIMEOUT_S
-from nodelease.agent.effects import PENDING_COPY_ERROR
 from nodelease.agent.output.copier import CopierReply, FollowStream, ReadStream, SyncDirectory, SyncStream
 from nodelease.agent.output.copier_handle import CopierHandle
 from nodelease.agent.output.staging import CopyJob, StagingDirectory, UnsavedFiles
 from nodelease.protocol.attempts import Outcome, Output
+from nodelease.protocol.node import PENDING_COPY_ERROR
 
 COPY_TIMEOUT_S = 2.0  # The outcome of a killed attempt waits at most this long for its output.
 

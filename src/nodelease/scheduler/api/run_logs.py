@@ -92,7 +92,7 @@ def _locate_log(call: Call, run: Run, rank: int, restart: int | None) -> _LogFil
     if state == "not_started":
         return _LogFile(path, notice, must_exist=False)
     size_bytes = record.log_sizes_bytes.get(rank)  # Unknown for a lost rank, or from an agent of 0.5.0.
-    may_lack_file = bool(notice) or size_bytes == 0 or (size_bytes is None and state == "timed_out")
+    may_lack_file = bool(notice) or size_bytes == 0 or (size_bytes is None and state in ("timed_out", "lost"))
     must_exist = not may_lack_file and (size_bytes is not None or state == "exited")
     return _LogFile(path, notice, must_exist, _explain_missing_logs(ledger, run, may_lack_file=may_lack_file))
 

@@ -1,4 +1,4 @@
-"""The wait for the logs of ranks that have exited, or were stopped because another had failed.
+"""The wait for the logs of ranks that have ended.
 
 It delays no handoff: the ledger ends the run and frees its nodes as usual, and only clients and dependent
 jobs see the run as `running` until the logs are synced. The wait is stored with the rank's end, and agents
@@ -8,21 +8,24 @@ repeat each result, so a new leader resumes it.
 from collections.abc import Iterable
 
 from nodelease.protocol.limits import truncate_text
-from nodelease.protocol.node import LOG_WAIT_TIMEOUT_S, NodeReport, RevokedLog
+from nodelease.protocol.node import LOG_WAIT_TIMEOUT_S, PENDING_COPY_ERROR, NodeReport, RevokedLog
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.run_ends import end_log_wait, remove_syncing_rank
 
 
-def start_log_wait(ledger: Ledger, run: Run, node: Node, report: NodeReport) -> None:
-    """`report` ends the stopping rank on `node`."""
-    log, record = _find_log(run, report), run.record
-    is_failing = record.state == "running" and record.first_failure is not None
-    if is_failing and log is not None and log.is_syncing:
-        add_syncing_rank(ledger, run, node, run.stopping_ranks[node.name], report.output_error)
+def record_log(ledger: Ledger, run: Run, node: Node, index: int, report: NodeReport) -> None:
+    """`report` ends the rank `index`. The run waits for a log whose sync has no result yet."""
+    if (log := _find_log(run, report)) is None:
+        return
+    if log.is_syncing:
+        error = report.pending_exit.output_error if report.pending_exit else report.output_error
+        _add_syncing_rank(ledger, run, node, index, error or PENDING_COPY_ERROR)
+    elif log.output_error:
+        run.record.output_errors[index] = truncate_text(log.output_error)
 
 
-def add_syncing_rank(ledger: Ledger, run: Run, node: Node, index: int, output_error: str) -> None:
+def _add_syncing_rank(ledger: Ledger, run: Run, node: Node, index: int, output_error: str) -> None:
     """`output_error` stays unless the node reports the result of the sync in time."""
     run.syncing_ranks[node.name] = index
     run.record.output_errors[index] = truncate_text(output_error)
@@ -50,8 +53,10 @@ def apply_log_report(ledger: Ledger, node: Node, report: NodeReport) -> None:
 
 
 def _find_log(run: Run, report: NodeReport) -> RevokedLog | None:
-    """Until its Revoke, the report's own fields describe the log."""
+    """The report's own fields describe the log of the node's latest command."""
     epoch, own_log = run.record.epoch, None
-    if report.command_epoch == epoch and (report.pending_exit or report.exit_code is not None):
-        own_log = RevokedLog(epoch, report.pending_exit is not None, report.output_error)
+    if report.command_epoch == epoch:
+        is_end_withheld = report.state == "owned" and report.exit_code is None and report.end_reason is None
+        is_syncing = is_end_withheld or report.output_error == PENDING_COPY_ERROR
+        own_log = RevokedLog(epoch, is_syncing, report.output_error)
     return next((log for log in report.revoked_logs if log.epoch == epoch), own_log)

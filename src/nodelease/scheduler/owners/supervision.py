@@ -14,7 +14,7 @@ from nodelease.protocol.node import NodeReport, Probe
 from nodelease.protocol.resources import RankState
 from nodelease.scheduler.entities import Node, Run
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.owners.log_syncs import add_syncing_rank, start_log_wait
+from nodelease.scheduler.owners.log_syncs import record_log
 from nodelease.scheduler.owners.run_ends import describe_rank_end, finish_run, stop_ranks
 from nodelease.scheduler.ownership.transitions import fence_nodes, resend_terms
 from nodelease.scheduler.records import RankFailure
@@ -87,12 +87,14 @@ def apply_rank_report(ledger: Ledger, run: Run, node: Node, report: NodeReport) 
         _record_separate_world(ledger, run, index, report)
     if report.exit_code is not None:
         record.exit_codes[index] = report.exit_code
+        record_log(ledger, run, node, index, report)
         end_rank(ledger, run, node, "exited")
     elif report.pending_exit is not None:
         record.exit_codes[index] = report.pending_exit.exit_code
-        add_syncing_rank(ledger, run, node, index, report.pending_exit.output_error)
+        record_log(ledger, run, node, index, report)
         end_rank(ledger, run, node, "exited")
     elif report.end_reason == "end_time" and report.is_started:
+        record_log(ledger, run, node, index, report)
         end_rank(ledger, run, node, "timed_out")
     elif report.end_reason == "start_missed":  # The only proof that nothing ran. Any other end is a loss.
         end_rank(ledger, run, node, "not_started")
@@ -196,7 +198,7 @@ def apply_stop_report(ledger: Ledger, node: Node, report: NodeReport, heard_time
     if report.exit_code is not None and is_own_command:
         record.exit_codes[index] = report.exit_code
         _record_errors(ledger, run, node, index, report)
-        start_log_wait(ledger, run, node, report)
+        record_log(ledger, run, node, index, report)
         end_rank(ledger, run, node, "exited")
     elif report.epoch == 0:  # The agent has restarted.
         record_rank_loss(ledger, run, node, heard_time_s)
@@ -206,7 +208,7 @@ def apply_stop_report(ledger: Ledger, node: Node, report: NodeReport, heard_time
         if record.urgent and has_command and not is_started and not record.restart_count:
             record.urgent.unconfirmed_start_count += 1
         _record_log_size(run, index, report)
-        start_log_wait(ledger, run, node, report)
+        record_log(ledger, run, node, index, report)
         end_rank(ledger, run, node, "killed")
     elif report.state == "faulty" and report.epoch == node.state.epoch:
         _close_rank(ledger, run, node.name, "lost", ledger.now_s)
