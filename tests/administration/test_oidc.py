@@ -172,6 +172,34 @@ def test_silent_name_service_delays_a_static_token_only_once(issuer, monkeypatch
         has_recovered.set()
 
 
+def test_groups_from_before_an_idle_period_apply_only_if_the_name_service_is_down(monkeypatch):
+    is_answering, state = threading.Event(), {"time_s": 0.0, "group": "first"}
+
+    def read_account(_):
+        is_answering.wait()
+        return unix_accounts.UnixAccount(1000, (state["group"],))
+
+    monkeypatch.setattr(unix_accounts, "read_account", read_account)
+    monkeypatch.setattr(unix_accounts, "read_clock_s", lambda: state["time_s"])
+
+    async def find_accounts():
+        cache = unix_accounts.AccountCache()
+        is_answering.set()
+        for group in ("first", "second"):
+            state["group"] = group
+            assert (await cache.find_account("ana", 60)).groups == (group,)
+            state["time_s"] += 70
+        is_answering.clear()
+        assert await cache.find_account("ana", 0.01) is None
+        state["time_s"] += 5
+        assert (await cache.find_account("ana", 0.01)).groups == ("second",)
+
+    try:
+        asyncio.run(find_accounts())
+    finally:
+        is_answering.set()
+
+
 @pytest.mark.parametrize(
     ("text", "expected_cause"),
     [

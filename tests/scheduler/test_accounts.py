@@ -17,6 +17,7 @@ from nodelease.protocol.errors import (
 from nodelease.protocol.identifiers import GENERATION_SHIFT
 from nodelease.protocol.resources import JobSpec, PilotResize, Principal, UrgentPilotSpec, UrgentResize
 from nodelease.scheduler.accounting import budgets, fair_share
+from nodelease.scheduler.owners import pilots
 from tests.scheduler.harness import COMMAND, TIMEOUTS, Cluster, ModelAgent
 from tests.scheduler.test_maintenance import create_window
 
@@ -395,3 +396,45 @@ def test_long_queue_is_ranked_rarely(monkeypatch):
         cluster.scheduler.ledger.request_plan()
         cluster.advance_time(0.5)
     assert 2 <= len(times_s) <= 3
+
+
+@pytest.mark.parametrize("kind", ["resize", "start"])
+def test_urgent_resize_needs_the_budget_and_the_membership_of_the_pilots_account(kind):
+    cluster, user = Cluster(4), Principal("user", "urgent", 4)
+    cluster.demands["a"] = 1
+    set_account(cluster, members=["user"])
+
+    def request_nodes(body):
+        run = cluster.scheduler.request_pilot_nodes(body, user, bytes(16), cluster.now_s)
+        cluster.advance_time(1)
+        return run
+
+    request_nodes(start := UrgentPilotSpec(id="u1", name="a", nodes=1, deadline_s=30))
+    ledger = cluster.scheduler.ledger
+    cluster.send_as_pilot("a", Renew(0.0, 1, allocation_version=(ledger.term, ledger.step)))
+    set_account(cluster, node_hours=0)
+    run = request_nodes(UrgentResize(id="u2", name="a", nodes=1, max_nodes=4, deadline_s=30))
+    assert run.record.state == "refused" and "budget" in run.record.reason
+    pilot = cluster.scheduler.get_pilot("a")
+    for run in list(pilot.requests.values()):  # The pilot keeps its node, which is no longer urgent.
+        pilots.make_reclaimable(ledger, pilot, list(run.nodes.values()))
+    set_account(cluster, node_hours=100, members=["other"])
+    resize = UrgentResize(id="u3", name="a", nodes=4, deadline_s=30)
+    with pytest.raises(ForbiddenError, match="no member"):
+        request_nodes(resize if kind == "resize" else replace(start, id="u3"))
+
+
+def test_former_member_can_shrink_work_but_not_enlarge_it():
+    cluster = Cluster(4)
+    set_account(cluster, members=["user"])
+    pilot, run_id = cluster.start_pilot("a", 2), cluster.request_urgent(1, walltime_s=100)
+    set_account(cluster, members=["@imaging"])
+    scheduler, now_s = cluster.scheduler, cluster.now_s
+    with pytest.raises(ForbiddenError, match="no member"):
+        scheduler.resize_pilot(pilot, PilotResize(nodes=3), now_s)
+    with pytest.raises(ForbiddenError, match="no member"):
+        scheduler.extend_run(
+            scheduler.get_run("urgent", run_id), 200, now_s, principal=Principal("user", "urgent")
+        )
+    scheduler.resize_pilot(pilot, PilotResize(nodes=1), now_s)
+    scheduler.resize_pilot(pilot, PilotResize(nodes=3), now_s, groups=("imaging",))

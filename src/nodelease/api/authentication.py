@@ -41,7 +41,7 @@ if TYPE_CHECKING:
 CACHE_LIFETIME_S = 5.0  # A revocation reaches every server within this time.
 REFRESH_INTERVAL_S = 2.0  # Of each cached token, also while no call uses it.
 LOOKUP_TIMEOUT_S = 3.0  # Of a token whose cache entry has expired.
-GROUP_TIMEOUT_S = 0.25  # The longest that a slow name service delays a user's first call.
+GROUP_TIMEOUT_S = 0.25  # The longest that a slow name service delays a call after an idle period.
 MAX_CONCURRENT_LOOKUPS = 4  # Of tokens that are not cached, so that wrong ones cannot overload the store.
 ROLE_TIMEOUT_S = 3.0  # For the groups of an OIDC token's user.
 LOGIN_RETENTION_S = (
@@ -126,7 +126,7 @@ class Authenticator:
             validate_name(self.config.auth.oidc_user_claim, user)
         except InvalidInputError as error:
             raise UnauthenticatedError(f"the OIDC token names no Unix account: {error}") from None
-        if (account := await self._accounts.find_account(user, ROLE_TIMEOUT_S, awaits_refresh=True)) is None:
+        if (account := await self._accounts.find_account(user, ROLE_TIMEOUT_S)) is None:
             raise UnavailableError(f"the name service has not answered for {user=}")
         principal = create_login_principal(self.config, user, account)
         return msgspec.structs.replace(principal, token_id=digest[:TOKEN_ID_LENGTH], expiry_time=expiry_time)

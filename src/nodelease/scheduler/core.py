@@ -336,11 +336,17 @@ class Scheduler:
         spec = urgent_pilots.create_request_spec(ledger, body)
         if added_count := urgent_pilots.count_added_nodes(ledger, body):
             self._check_urgent_limits(run, spec, principal, added_count)
-        if isinstance(body, UrgentResize):
-            run.record.account = ledger.pilots[body.name].record.account
+        is_new_work = added_count > 0
+        if pilot := urgent_pilots.find_resized_pilot(ledger, body):
+            run.record.account = pilot.record.account
+            is_new_work |= pilots.is_enlargement(
+                pilot, PilotResize(nodes=body.nodes, max_nodes=body.max_nodes)
+            )
+            if is_new_work:
+                budgets.require_membership(ledger, run.record.account, principal)
         else:
-            run.record.account = budgets.select_account(ledger, body.account, principal)
-        if added_count and self._refuse_without_budget(run):
+            run.record.account = budgets.select_account(ledger, spec.account, principal)
+        if is_new_work and self._refuse_without_budget(run):
             return run
         urgent_pilots.add_request(ledger, run, body, secret, is_admin=principal.role == "admin")
         return self._plan_request(run)
@@ -417,6 +423,7 @@ class Scheduler:
         if not is_admin:
             limits.check_walltime_limit(self.ledger, walltime_s)
         if principal and run.record.urgent and run.ranks and walltime_s > run.record.spec.walltime_s:
+            budgets.require_membership(self.ledger, run.record.account, principal)
             limits.check_extension_quota(self._set_time(now_s), principal, run, walltime_s)
         runs.extend_run(self._set_time(now_s), run, walltime_s)
 
@@ -470,9 +477,16 @@ class Scheduler:
         pilots.open_pilot(self._set_time(now_s), pilot)
 
     def resize_pilot(
-        self, pilot: Pilot, resize: PilotResize, now_s: float, *, is_admin: bool = False
+        self,
+        pilot: Pilot,
+        resize: PilotResize,
+        now_s: float,
+        *,
+        is_admin: bool = False,
+        groups: tuple[str, ...] | None = (),
     ) -> None:
-        pilots.resize_pilot(self._set_time(now_s), pilot, resize, is_admin=is_admin)
+        principal = Principal(pilot.record.user, "admin" if is_admin else "user", groups=groups)
+        pilots.resize_pilot(self._set_time(now_s), pilot, resize, principal)
 
     def stop_pilot(self, pilot: Pilot, now_s: float) -> None:
         pilots.stop_pilot(self._set_time(now_s), pilot, "stopped by a user")

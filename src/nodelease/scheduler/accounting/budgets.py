@@ -106,6 +106,12 @@ def select_account(ledger: Ledger, name: str | None, principal: Principal) -> st
     return names[0] if names else ""
 
 
+def require_membership(ledger: Ledger, name: str, principal: Principal) -> None:
+    """For a call that enlarges existing work of the account `name`, which may be ""."""
+    if name:
+        select_account(ledger, name, principal)
+
+
 def index_members(ledger: Ledger) -> None:
     accounting = ledger.accounting
     accounting.memberships = {}

@@ -269,7 +269,9 @@ async def _get_pilot(call: Call) -> resources.Pilot:
 async def _resize_pilot(call: Call, body: PilotResize) -> resources.Pilot:
     pilot = call.get_pilot()
     if not call.find_receipt():
-        call.scheduler.resize_pilot(pilot, body, call.now_s, is_admin=call.principal.role == "admin")
+        call.scheduler.resize_pilot(
+            pilot, body, call.now_s, is_admin=call.principal.role == "admin", groups=call.principal.groups
+        )
         call.save_receipt()
     return call.view.build_pilot(pilot)
 

@@ -20,9 +20,9 @@ from nodelease.protocol.allocation import (
 from nodelease.protocol.errors import ConflictError, InvalidInputError, UnavailableError
 from nodelease.protocol.identifiers import validate_name
 from nodelease.protocol.message import LeaseTimeouts
-from nodelease.protocol.resources import DEFAULT_NOTICE_S, PilotResize, PilotSpec
+from nodelease.protocol.resources import DEFAULT_NOTICE_S, PilotResize, PilotSpec, Principal
 from nodelease.protocol.workers import SUCCESS_REASON
-from nodelease.scheduler.accounting.budgets import require_budget
+from nodelease.scheduler.accounting.budgets import require_budget, require_membership
 from nodelease.scheduler.accounting.meters import close_meter, credit_killed_tasks, exclude_from_credit
 from nodelease.scheduler.entities import Node, Pilot, Run, split_nodes
 from nodelease.scheduler.ledger import Ledger
@@ -255,14 +255,21 @@ def stop_pilot(ledger: Ledger, pilot: Pilot, reason: str) -> None:
         end_run(ledger, run, "succeeded" if run.record.nodes else "cancelled", f"{pilot.owner}: {reason}")
 
 
-def resize_pilot(ledger: Ledger, pilot: Pilot, resize: PilotResize, *, is_admin: bool) -> None:
+def resize_pilot(ledger: Ledger, pilot: Pilot, resize: PilotResize, principal: Principal) -> None:
     """Change the pilot's bounds. It grows through offers, and nodes above its maximum are reclaimed."""
+    is_admin = principal.role == "admin"
     spec = validate_resize(ledger, pilot, resize, is_admin=is_admin)
     check_larger_minimum(ledger, pilot, spec.min_nodes, is_admin=is_admin)
-    if spec.nodes > pilot.record.spec.nodes or spec.node_limit > pilot.record.spec.node_limit:
+    if is_enlargement(pilot, resize):
+        require_membership(ledger, pilot.record.account, principal)
         require_budget(ledger, pilot.record.account)
     pilot.record.is_restricted = not is_admin
     apply_resize(ledger, pilot, resize)
+
+
+def is_enlargement(pilot: Pilot, resize: PilotResize) -> bool:
+    spec = replace(pilot.record.spec, **_list_changes(resize))
+    return spec.nodes > pilot.record.spec.nodes or spec.node_limit > pilot.record.spec.node_limit
 
 
 def _list_changes(resize: PilotResize) -> dict[str, int]:

@@ -37,7 +37,7 @@ _INHERITED_FIELDS = sorted(
 )
 
 
-def _find_resized_pilot(ledger: Ledger, body: UrgentPilotSpec | UrgentResize) -> Pilot | None:
+def find_resized_pilot(ledger: Ledger, body: UrgentPilotSpec | UrgentResize) -> Pilot | None:
     """The pilot of a resize exists. A repeated start of a running pilot is a resize to its `nodes`."""
     pilot = ledger.pilots.get(body.name)
     return pilot if pilot and (isinstance(body, UrgentResize) or pilot.record.state == "running") else None
@@ -51,7 +51,7 @@ def create_request_spec(ledger: Ledger, body: UrgentPilotSpec | UrgentResize) ->
     spec = body if isinstance(body, UrgentPilotSpec) else ledger.pilots[body.name].record.spec
     verb, min_nodes = ("start", spec.min_nodes or None) if spec is body else ("resize", None)
     deadline_s, walltime_s = body.deadline_s, spec.walltime_s
-    if pilot := _find_resized_pilot(ledger, body):
+    if pilot := find_resized_pilot(ledger, body):
         walltime_s = max((pilot.record.end_time_s or 0.0) - ledger.now_s, MIN_DURATION_S)
         deadline_s = min(deadline_s, max((walltime_s - spec.get_end_notice_s()) / 2, MIN_DURATION_S))
     return UrgentSpec(
@@ -74,7 +74,7 @@ def create_request(
     """Return the run of `body`, which is not yet in the ledger."""
     run = create_urgent_run(ledger, create_request_spec(ledger, body), user, clock_id)
     assert run.record.urgent is not None
-    pilot = _find_resized_pilot(ledger, body)
+    pilot = find_resized_pilot(ledger, body)
     nodes = pilot.nodes.values() if pilot and not ledger.is_recovering else ()
     lost_names = [node.name for node in nodes if node.state.request and node.quarantine]
     run.record.urgent.pilot = PilotRequest(body.name, body.max_nodes, lost_names)
@@ -112,7 +112,7 @@ def find_same_start(ledger: Ledger, body: UrgentPilotSpec | UrgentResize, user: 
 
 def count_added_nodes(ledger: Ledger, body: UrgentPilotSpec | UrgentResize) -> int:
     """Return the nodes by which `body` raises the use of its user's urgent quota."""
-    pilot = _find_resized_pilot(ledger, body)
+    pilot = find_resized_pilot(ledger, body)
     return max(0, body.nodes - (pilot.urgent_node_count if pilot else 0))
 
 
@@ -120,7 +120,7 @@ def add_request(
     ledger: Ledger, run: Run, body: UrgentPilotSpec | UrgentResize, secret: bytes, *, is_admin: bool
 ) -> None:
     """A new pilot's process starts during the handoff."""
-    if (pilot := _find_resized_pilot(ledger, body)) is None:
+    if (pilot := find_resized_pilot(ledger, body)) is None:
         assert isinstance(body, UrgentPilotSpec)
         spec, user = _create_pilot_spec(body), run.record.user
         pilot = pilots.submit_pilot(
@@ -129,7 +129,6 @@ def add_request(
     else:
         if not is_admin:  # Also if it adds no node to the quota: it may replace lost ones.
             check_user_limits(ledger, replace(run.record.spec, walltime_s=MIN_DURATION_S), run.record.user)
-        run.record.account = pilot.record.account
         if pilot.record.state != "running":
             raise ConflictError(f"pilot {pilot.name!r} is {pilot.record.state}; a deadline needs it running")
         pilots.validate_resize(ledger, pilot, PilotResize(nodes=body.nodes, max_nodes=body.max_nodes), run)
