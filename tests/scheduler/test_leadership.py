@@ -78,6 +78,11 @@ def test_loss_of_a_gateway_ends_the_term_only_for_a_successor(fields, age_s, exp
         decision.record_reports({"b": report}, now_s)
     resignation = decision.judge_agent_loss("gateway1 has exited", 1.0 + age_s)
     assert (resignation and resignation.successor) == expected_successor
+    if resignation is None:
+        now_s = 1.5 + age_s
+        assert decision.needs_answers(now_s)
+        decision.record_reports({"b": ReplicaReport(now_s, agent_count=100, can_lead=True)}, now_s)
+        assert decision.compare_replicas(now_s) == ("b", "gateway1 has exited")
 
 
 @pytest.mark.parametrize(("agents_per_step", "expects_resignation"), [(0, True), (1, False)])

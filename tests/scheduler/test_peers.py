@@ -170,8 +170,11 @@ def test_no_timeout_runs_for_a_connected_peer_before_its_greeting(cluster):
     assert not ledger.quarantined_nodes
 
 
-@pytest.mark.parametrize(("link_silence_s", "is_lost"), [(0.1, True), (2.0, False)])
-def test_silence_of_a_gateway_is_not_that_of_its_ranks(link_silence_s, is_lost):
+@pytest.mark.parametrize(
+    ("link_silence_s", "node_index", "is_lost"), [(0.1, 0, True), (3.0, 0, False), (3.0, 1, True)]
+)
+def test_silence_of_a_gateway_is_not_that_of_its_ranks(link_silence_s, node_index, is_lost):
+    """The first node is silent, and the gateway has the agent with `node_index`."""
     cluster = Cluster(4)
     job_id = cluster.submit_job(2, 1000, kill_on_failure=True)
     failover = Failover(cluster)
@@ -179,9 +182,12 @@ def test_silence_of_a_gateway_is_not_that_of_its_ranks(link_silence_s, is_lost):
     failover.run_steps(3, 1.0)
     failover.greeted_names.remove(cluster.get_run(job_id).nodes[0])
     failover.run_steps(int(TIMEOUT_S) - 2, 1.0)
-    failover.peers.record_link_silence(link_silence_s)
+    link = Mock(agents={0: failover.connections[cluster.get_run(job_id).nodes[node_index]]})
+    failover.peers.record_link_silence(link, link_silence_s, link_silence_s)
     failover.run_steps(4, 1.0)
     assert ("lost" in ledger.runs[f"job:{job_id}"].record.rank_states) == is_lost
+    failover.run_steps(3, 1.0)
+    assert "lost" in ledger.runs[f"job:{job_id}"].record.rank_states
 
 
 def test_terms_do_not_reach_a_connection_that_has_opened_during_their_commit():

@@ -80,8 +80,7 @@ class GatewayProcess(Process):
 
     def _check_silence(self) -> None:
         self._silence_s = 0.0 if self.is_running else self._silence_s + CHECK_INTERVAL_S
-        if self._link.agents:
-            self._peers.record_link_silence(self._silence_s)
+        self._peers.record_link_silence(self._link, self._silence_s, CHECK_INTERVAL_S)
         if self._silence_s > self._timeout_s:
             self.kill()
         elif self.is_alive:

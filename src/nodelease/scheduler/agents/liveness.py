@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections import OrderedDict, deque
+from collections.abc import Iterable
 
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.handoff_state import IsolationCheck
@@ -23,6 +24,8 @@ class AgentLiveness:
         self.isolation_check: IsolationCheck | None = None
         self.probed_nodes: set[Node] = set()  # A refusal waits for their answers, to count them.
         self.outage_check_time_s = self.outage_time_s = -math.inf  # The latest check, and positive one.
+        # By name: the time of the last report, plus the stalls of the node's link since then.
+        self.silence_start_times_s: dict[str, float] = {}
         self._sample: list[Node] = []
         self._sampled_node_count = 0
 
@@ -36,9 +39,17 @@ class AgentLiveness:
             self.unreported_names.difference_update(names)
             self.first_report_time_s = now_s
 
+    def record_link_stall(self, nodes: Iterable[Node], duration_s: float, min_time_s: float) -> None:
+        """No report of `nodes` could arrive for `duration_s`. No silence has begun before `min_time_s`."""
+        times_s = self.silence_start_times_s
+        for node in nodes:
+            time_s = max(times_s.get(node.name, min_time_s), node.last_report_time_s, min_time_s)
+            times_s[node.name] = time_s + duration_s
+
     def remove_node(self, node: Node) -> None:
         self.reporting_nodes.pop(node.name, None)
         self.unreported_names.discard(node.name)
+        self.silence_start_times_s.pop(node.name, None)
 
     def select_sample(self) -> list[Node]:
         """Reading 100,000 nodes takes 50 ms, so a large cluster keeps its sample while all of it reports."""

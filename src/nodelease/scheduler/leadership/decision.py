@@ -27,6 +27,7 @@ CUT_OFF_FACTOR = (
 RELAY_MEMORY_S = 3.0  # A client's failure to reach the leader counts for this long.
 WAIT_MEMORY_S = 1.5  # A waiting client polls a follower once a second.
 BUSY_MEMORY_S = 3.0
+AGENT_LOSS_MEMORY_S = 3.0  # After it, the agents of a failed gateway have begun to reconnect.
 COMMIT_SAMPLE_COUNT = 2
 
 
@@ -64,6 +65,7 @@ class LeadershipDecision:
         self._commit_start_times_s = deque([-math.inf], maxlen=COMMIT_SAMPLE_COUNT)
         self._busy_at_s = self._stalled_at_s = self._resigned_at_s = -math.inf
         self._relay_target, self._relayed_at_s = "", -math.inf
+        self._agent_loss_cause, self._agent_loss_at_s = "", -math.inf
         self._wait_times_s: dict[str, float] = {}  # When a client last waited for each replica.
         self._call_history = CallHistory(name)
         self._suspicion: _Suspicion | None = None
@@ -74,6 +76,7 @@ class LeadershipDecision:
     def set_role(self, role: Role) -> None:
         if role != self._role:
             self._role, self._suspicion, self._stalled_at_s = role, None, -math.inf
+            self._agent_loss_at_s = -math.inf
 
     def record_reports(self, reports: Mapping[str, ReplicaReport], now_s: float) -> None:
         """The first report that is read of a replica can have any age, so only its successors count."""
@@ -138,7 +141,10 @@ class LeadershipDecision:
         return self._commit_durations_s[-1]
 
     def needs_answers(self, now_s: float) -> bool:
-        return self._suspicion is not None or self._has_stalled_request(now_s)
+        return self._suspicion is not None or self._has_stalled_request(now_s) or self._has_lost_agents(now_s)
+
+    def _has_lost_agents(self, now_s: float) -> bool:
+        return now_s < self._agent_loss_at_s + AGENT_LOSS_MEMORY_S
 
     def _has_stalled_request(self, now_s: float) -> bool:
         return now_s < self._stalled_at_s + STALLED_REQUEST_S
@@ -207,6 +213,8 @@ class LeadershipDecision:
 
     def compare_replicas(self, now_s: float) -> Resignation | None:
         """Update `faults`. The leader ends its term if the result is not None."""
+        if self._has_lost_agents(now_s) and (resignation := self._resign_for_lost_agents(now_s)):
+            return resignation
         if self._finished.started_at_s == -math.inf:
             return None
         reports, best_names, fault = self._rank_replicas(now_s)
@@ -231,10 +239,17 @@ class LeadershipDecision:
         )
 
     def judge_agent_loss(self, cause: str, now_s: float) -> Resignation | None:
-        """The leader has just lost connections to agents, so a follower that was as good is now better."""
+        """The leader has just lost connections to agents, so a follower that was as good is now better.
+
+        If no report shows one yet, the followers are asked, and `compare_replicas` judges their answers.
+        """
+        self._agent_loss_cause, self._agent_loss_at_s = cause, now_s
+        return self._resign_for_lost_agents(now_s)
+
+    def _resign_for_lost_agents(self, now_s: float) -> Resignation | None:
         reports, best_names, _ = self._rank_replicas(now_s)
         rivals = {n: reports[n] for n in best_names if n != self._name and not reports[n].has_resigned}
-        return self._resign(rivals, cause, now_s)
+        return self._resign(rivals, self._agent_loss_cause, now_s)
 
     def _resign(self, rivals: Mapping[str, ReplicaReport], cause: str, now_s: float) -> Resignation | None:
         if not rivals:

@@ -408,7 +408,8 @@ def _set_silence_timer(ledger: Ledger, run: Run, time_s: float) -> None:
 
 
 def _get_silence_start(ledger: Ledger, name: str) -> float:
-    return max(ledger.greeted_time_s, _get_heard_time(ledger, name))
+    time_s = ledger.liveness.silence_start_times_s.get(name, -math.inf)
+    return max(ledger.greeted_time_s, _get_heard_time(ledger, name), time_s)
 
 
 def _end_silent_ranks(ledger: Ledger, run: Run) -> None:

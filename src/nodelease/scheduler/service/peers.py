@@ -112,11 +112,18 @@ class Peers:
         self._links.remove(link)
         link.remove_agents()
 
-    def record_link_silence(self, duration_s: float) -> None:
-        """A stalled gateway holds its agents' reports, so no rank is lost for that silence."""
-        leader = self._leader
-        if leader is not None and duration_s >= leader.scheduler.ledger.timeouts.heartbeat_interval_s / 2:
-            leader.scheduler.record_greeting(self._clock.read_time_s())
+    def record_link_silence(self, link: TableLink, duration_s: float, interval_s: float) -> None:
+        """`link` has been silent for `duration_s`, which is `interval_s` more than at the previous call.
+
+        A stalled gateway holds its agents' reports, so that time does not count as their silence.
+        """
+        if self._leader is None:
+            return
+        ledger = self._leader.scheduler.ledger
+        if duration_s >= (min_duration_s := ledger.timeouts.heartbeat_interval_s / 2):
+            nodes = filter(None, (ledger.nodes.get(agent.peer.name) for agent in link.agents.values()))
+            stall_s = duration_s if duration_s - interval_s < min_duration_s else interval_s
+            ledger.liveness.record_link_stall(nodes, stall_s, ledger.greeted_time_s)
 
     def create_standby(self) -> Standby:
         """Return an empty standby, which follows the agents' connections until `set_leader`."""

@@ -84,8 +84,7 @@ class GatewayHandle:
                 await asyncio.wait_for(self.link.closed.wait(), CHECK_INTERVAL_S)
                 return "has closed its link"
             self._silence_s += CHECK_INTERVAL_S
-            if self.end.agents:
-                self._peers.record_link_silence(self._silence_s)
+            self._peers.record_link_silence(self.end, self._silence_s, CHECK_INTERVAL_S)
         return f"has been silent for {self._silence_s:.1f} s"
 
     def _handle_message(self, _: Connection, message: GatewayToReplica) -> None:
