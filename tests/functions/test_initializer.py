@@ -49,6 +49,40 @@ def test_calls_of_a_script_see_the_globals_of_its_initializer(byte_count):
     assert os.listdir() == ["loads"] and Path("loads").read_text() == "x"
 
 
+SCOPES_SCRIPT = """
+from nodelease import Executor
+
+model, threshold = None, 0
+
+class Model:
+    gain, table, offset = 1, {}, 0
+
+    def is_peak(self, value):
+        return value > threshold
+
+def load_model():
+    global model
+    model, Model.gain, Model.table["dark"], read_state.gain = Model(), 5, 6, 7
+
+def read_state():
+    return Model.gain, Model.table, read_state.gain, Model.offset, threshold, model.is_peak(2)
+
+read_state.gain = 1
+namespaces = [{"__name__": "__main__", "__file__": "model.py", "factor": factor} for factor in (2, 3)]
+functions = [eval("lambda: factor", namespace) for namespace in namespaces]
+with Executor("functions", initializer=load_model) as executor:
+    for threshold in (1, 2):
+        Model.offset = threshold
+        state = executor.submit(read_state).result()
+        assert state == (5, {"dark": 6}, 7, threshold, threshold, threshold < 2), state
+    assert executor.submit(lambda: [function() for function in functions]).result() == [2, 3]
+"""
+
+
+def test_worker_keeps_exactly_the_variables_that_its_initializer_has_used():
+    subprocess.run([sys.executable, "-c", SCOPES_SCRIPT], check=True, timeout=TIMEOUT_S)
+
+
 def test_call_raises_the_error_of_the_initializer_and_the_next_call_repeats_it():
     def load_calibration():
         sys.calibration = Path("calibration").read_text()

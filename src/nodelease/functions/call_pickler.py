@@ -49,6 +49,9 @@ class CallPickler(cloudpickle.Pickler):  # type: ignore[misc]
             for global_name, value in global_values.items():
                 if value is os.environ or value is os.environb:  # As an argument, it is a copy.
                     global_values[global_name] = _EnvironmentReference(value)
+            # For `Initializer`. It replaces a preliminary name, which the function's state overwrites.
+            identity, (code, namespace, _, *arguments) = f"{id(obj.__globals__):x}:{id(obj):x}", reduced[1]
+            reduced = (reduced[0], (code, namespace, identity, *arguments), *reduced[2:])
         return reduced
 
 

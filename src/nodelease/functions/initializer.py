@@ -1,35 +1,40 @@
-"""Runs an executor's `initializer` in a worker, and keeps its global variables for the calls."""
+"""Runs an executor's `initializer` in a worker, and keeps the variables that it has used for the calls.
 
+The initializer's pickle creates scopes: the globals of its modules, and the attributes of its classes and
+functions. A call's pickle gets the same scopes, and sets each of their variables that the initializer has not
+used. It has used one if it has rebound it, or if code that it has run names it.
+"""
+
+import dis
 import io
 import os
 import pickle
+import sys
 import threading
-from types import CodeType, FunctionType
+from collections.abc import Mapping
+from functools import partial
+from types import CodeType, FrameType, FunctionType
 from typing import Any
 
 from nodelease.functions.caller_state import decode_variable
 
 INITIALIZER_VARIABLE = "NODELEASE_INITIALIZER"  # The pickle of (function, args, {}), from `encode_variable`.
 
+_GLOBAL_OPERATIONS = {"LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME"}
+_MISSING = object()
 
-class _SharingUnpickler(pickle.Unpickler):
-    """cloudpickle gives the functions of `__main__` new globals in each pickle. This uses `namespaces`."""
 
-    def __init__(self, data: bytes, namespaces: dict[str, dict[str, Any]]) -> None:
+class _HookUnpickler(pickle.Unpickler):
+    """Calls `hooks[name](function, *arguments)` instead of each function of cloudpickle that it names."""
+
+    def __init__(self, data: bytes, hooks: dict[str, Any]) -> None:
         super().__init__(io.BytesIO(data))
-        self._namespaces = namespaces
+        self._hooks = hooks
 
     def find_class(self, module_name: str, name: str) -> Any:
-        value, namespaces = super().find_class(module_name, name), self._namespaces
-        if (module_name, name) != ("cloudpickle.cloudpickle", "_make_function"):
-            return value
-
-        def make_function(code: CodeType, namespace: dict[str, Any], *arguments: Any) -> Any:
-            if "__name__" in namespace:
-                namespace = namespaces.setdefault(namespace["__name__"], namespace)
-            return value(code, namespace, *arguments)
-
-        return make_function
+        value = super().find_class(module_name, name)
+        is_hooked = module_name == "cloudpickle.cloudpickle" and name in self._hooks
+        return partial(self._hooks[name], value) if is_hooked else value
 
 
 class Initializer:
@@ -37,34 +42,104 @@ class Initializer:
         self._text = os.environ.pop(INITIALIZER_VARIABLE, "")
         self.is_pending = bool(self._text)
         self.threads = {threading.current_thread()}  # They may outlive a call.
-        self._namespaces: dict[str, dict[str, Any]] = {}  # The globals of each module that is sent by value.
-        self._own_names: list[tuple[dict[str, Any], str]] = []  # The caller's values do not replace these.
+        # By their identity in the caller.
+        self._namespaces: dict[tuple[object, ...], dict[str, Any]] = {}
+        self._functions: dict[tuple[str, CodeType], FunctionType] = {}
+        self._scopes: dict[int, Any] = {}  # Namespaces, classes and functions, by `id`, as are the next two.
+        self._initial_values: dict[int, dict[str, Any]] = {}
+        self._used_names: dict[int, set[str]] = {}
+        self._unused_functions: dict[tuple[int, int], FunctionType] = {}  # By the ids of code and globals.
 
     def read_pickle(self) -> bytes:
         return decode_variable(self._text)
 
     def run_function(self, function: Any, arguments: tuple[Any, ...]) -> None:
         """The arguments are the result of `load_pickle` for `read_pickle`."""
-        former_values = [dict(namespace) for namespace in self._namespaces.values()]
+        self._initial_values = {key: dict(_get_variables(scope)) for key, scope in self._scopes.items()}
+        self._used_names = {key: set() for key in self._scopes}
+        self._unused_functions = {
+            (id(each.__code__), id(each.__globals__)): each for each in self._functions.values()
+        }
+        former_trace, former_thread_trace = sys.gettrace(), threading.gettrace()
+        threading.settrace(self._trace_call)
+        sys.settrace(self._trace_call)
         try:
             function(*arguments)
         except BaseException as error:
             BaseException.add_note(error, "raised by the executor's initializer")
             raise
-        self._own_names = [
-            (namespace, name)
-            for namespace, former in zip(self._namespaces.values(), former_values, strict=True)
-            for name, value in namespace.items()
-            if not (isinstance(value, FunctionType) and value is former.get(name))
-        ]
+        finally:
+            sys.settrace(former_trace)
+            threading.settrace(former_thread_trace)
+        for key, initial in self._initial_values.items():
+            values = dict(_get_variables(self._scopes[key]))
+            self._used_names[key].update(
+                name
+                for name in values.keys() | initial.keys()
+                if values.get(name, _MISSING) is not initial.get(name, _MISSING)
+            )
         self.is_pending, self.threads = False, set(threading.enumerate())
 
     def load_pickle(self, data: bytes) -> Any:
         if not self._text:
             return pickle.loads(data)
-        values = [(each, name, each[name]) for each, name in self._own_names if name in each]
-        try:
-            return _SharingUnpickler(data, self._namespaces).load()
-        finally:
-            for namespace, name, value in values:
-                namespace[name] = value
+        hooks = {
+            "_make_function": self._make_function,
+            "_function_setstate": self._set_state,
+            "_class_setstate": self._set_state,
+        }
+        return _HookUnpickler(data, hooks).load()
+
+    def _trace_call(self, frame: FrameType, _event: str, _argument: object) -> None:
+        if function := self._unused_functions.pop((id(frame.f_code), id(frame.f_globals)), None):
+            self._add_used_names(function.__code__, function.__globals__)
+        if not self._unused_functions:  # Tracing slows the thread down.
+            sys.settrace(None)
+
+    def _add_used_names(self, code: CodeType, namespace: dict[str, Any]) -> None:
+        instructions = [each for each in dis.get_instructions(code) if each.opcode in dis.hasname]
+        global_names = {each.argval for each in instructions if each.opname in _GLOBAL_OPERATIONS}
+        attribute_names = {each.argval for each in instructions if each.opname not in _GLOBAL_OPERATIONS}
+        for key, scope in self._scopes.items():
+            if scope is namespace or not isinstance(scope, dict):
+                initial = self._initial_values[key]
+                names = global_names if scope is namespace else attribute_names
+                # The caller may redefine a function.
+                self._used_names[key].update(
+                    name for name in names & initial.keys() if not isinstance(initial[name], FunctionType)
+                )
+        for constant in code.co_consts:
+            if isinstance(constant, CodeType):
+                self._add_used_names(constant, namespace)
+
+    def _make_function(
+        self, make: Any, code: CodeType, namespace: dict[str, Any], identity: str | None, *arguments: Any
+    ) -> Any:
+        """`identity` is from `CallPickler`. The rest of each key guards against the reuse of an `id`."""
+        if identity is None:
+            return make(code, namespace, identity, *arguments)
+        key = (identity.partition(":")[0], namespace.get("__name__"), namespace.get("__file__"))
+        namespace = self._namespaces.get(key, namespace)
+        function = self._functions.get((identity, code))
+        if function is None or function.__globals__ is not namespace:
+            function = make(code, namespace, identity, *arguments)
+        if self.is_pending:
+            self._namespaces[key] = self._scopes[id(namespace)] = namespace
+            self._functions[identity, code] = function
+        return function
+
+    def _set_state(self, set_state: Any, owner: Any, state: tuple[dict[str, Any], dict[str, Any]]) -> Any:
+        if self.is_pending:
+            self._scopes[id(owner)] = owner
+        attributes, slots = state
+        if isinstance(owner, FunctionType):
+            slots["__globals__"] = self._omit_used_names(owner.__globals__, slots["__globals__"])
+        return set_state(owner, (self._omit_used_names(owner, attributes), slots))
+
+    def _omit_used_names(self, scope: object, values: dict[str, Any]) -> dict[str, Any]:
+        used_names = self._used_names.get(id(scope), ())
+        return {name: value for name, value in values.items() if name not in used_names}
+
+
+def _get_variables(scope: Any) -> Mapping[str, Any]:
+    return scope if isinstance(scope, dict) else vars(scope)
