@@ -16,7 +16,7 @@ from psij import (
     SubmitException,
 )
 
-from nodelease import Client, UnavailableError
+from nodelease import Client, NodeleaseError, UnavailableError
 from nodelease.verify.waiting import wait_until
 from tests.documentation import find_code_block, run_script
 
@@ -112,3 +112,37 @@ def test_job_whose_answer_was_lost_can_be_submitted_again(executor, monkeypatch)
             executor.submit(job)
     executor.submit(job)
     assert (job.wait(TIMEOUT).state, Path("runs").read_text()) == (JobState.COMPLETED, "ran\n")
+
+
+def test_arguments_and_variables_keep_their_bytes_and_names(executor):
+    value, path = "a\r\n'b", Path("out.txt").absolute()
+    environment = {"TABLE": value, "a.b": value, "UID": "77"}
+    arguments = ["-c", 'printf %s "$0"; printenv TABLE a.b UID', value]
+    executor.submit(job := Job(JobSpec("/bin/bash", arguments, environment=environment, stdout_path=path)))
+    assert job.wait(TIMEOUT).state == JobState.COMPLETED
+    assert path.read_bytes().decode() == f"{value}{value}\n{value}\n77\n"
+
+
+def test_error_of_one_job_does_not_hide_the_others(executor, monkeypatch):
+    def fail_lookup(*_):
+        raise NodeleaseError("the lookup has failed")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Client, "get_urgent", fail_lookup)
+        executor.attach(attached := Job(), "urgent:missing")
+        status = submit_job(executor, "true").wait(TIMEOUT)
+        assert status and status.state == JobState.COMPLETED and not attached.status.final
+    assert attached.wait(TIMEOUT).state == JobState.FAILED
+
+
+def test_job_that_has_left_the_history_keeps_its_state(start_module_cluster, tmp_path):
+    policy = {"urgent_headroom_nodes": 0, "history_record_count": 1}
+    path = start_module_cluster(1, 1, replicas=1, policy=policy).client_config_path
+    config = JobExecutorConfig(work_directory=tmp_path)
+    executor = JobExecutor.get_instance("nodelease", url=str(path), config=config)
+    jobs = [submit_job(executor, script, directory=tmp_path) for script in ("true", "false", "true", "true")]
+    states = [job.wait(TIMEOUT).state for job in jobs]
+    for job, state in zip(jobs[:2], states, strict=False):
+        executor.attach(attached := Job(), job.native_id)
+        assert attached.wait(TIMEOUT).state == state and "details are deleted" in attached.status.message
+    assert states[:2] == [JobState.COMPLETED, JobState.FAILED]

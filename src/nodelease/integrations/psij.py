@@ -26,6 +26,9 @@ MAX_LOOKUP_COUNT = 4  # In one poll. For more jobs, it lists the open runs first
 MAX_MESSAGE_BYTES = 2000
 
 _OPEN_STATES = ("queued", "starting", "running")
+_FINAL_STATES = {"succeeded": JobState.COMPLETED, "cancelled": JobState.CANCELED}  # Any other is FAILED.
+# The names that bash can assign. `env` sets the others.
+_SHELL_NAME_PATTERN = re.compile(r"(?!(E?UID|PPID|BASHOPTS|SHELLOPTS|BASH_VERSINFO)$)[A-Za-z_][A-Za-z0-9_]*")
 _VARIABLE_PATTERN = re.compile(r"(\$\{[A-Za-z_][A-Za-z0-9_]*\})")
 
 _logger = logging.getLogger(__name__)
@@ -111,7 +114,8 @@ class NodeleaseExecutor(psij.JobExecutor):
             try:
                 open_runs = self._list_open_runs() if len(native_ids) > MAX_LOOKUP_COUNT else {}
                 for native_id in native_ids:
-                    status = self._fetch_status(native_id, open_runs.get(native_id))
+                    if (status := self._fetch_status(native_id, open_runs.get(native_id))) is None:
+                        continue
                     with self._lock:
                         jobs = self._jobs.pop(native_id) if status.final else [*self._jobs[native_id]]
                         is_last = not self._jobs
@@ -129,13 +133,20 @@ class NodeleaseExecutor(psij.JobExecutor):
         return runs | {f"urgent:{request.id}": request for request in client.list_urgent(states=_OPEN_STATES)}
 
     def _fetch_status(self, native_id: str, run: "Run | None") -> Any:
+        """Return None after an error that may concern only this job."""
         client, (kind, run_id) = self._get_client(), _split_native_id(native_id)
         try:
             return self._create_status(
                 kind, run or (client.get_job if kind == "job" else client.get_urgent)(run_id)
             )
         except (NotFoundError, ExpiredError) as error:
-            return JobStatus(JobState.FAILED, message=str(error))
+            state = _FINAL_STATES.get(error.parameters.get("state", ""), JobState.FAILED)
+            return JobStatus(state, message=str(error), exit_code=0 if state == JobState.COMPLETED else None)
+        except UnavailableError:
+            raise
+        except NodeleaseError as error:
+            _logger.warning("cannot read the state of %s: %s", native_id, error)
+            return None
 
     def _create_status(self, kind: str, run: "Run") -> Any:
         from nodelease.client.runs import has_ended
@@ -147,9 +158,7 @@ class NodeleaseExecutor(psij.JobExecutor):
                 run.start_time,
                 metadata={"nodes": run.nodes},
             )
-        state = {"succeeded": JobState.COMPLETED, "cancelled": JobState.CANCELED}.get(
-            run.state, JobState.FAILED
-        )
+        state = _FINAL_STATES.get(run.state, JobState.FAILED)
         message = run.reason
         if state == JobState.FAILED and run.ranks:  # The log has the errors of the launcher.
             client = self._get_client()
@@ -207,14 +216,17 @@ def _format_script(spec: Any, launch_command: list[str]) -> str:
         "cpus-per-task": resources.cpu_cores_per_process,
         "gpus-per-task": resources.gpu_cores_per_process,
     }
+    assignments = {name: f"{_quote_word(name)}={_quote_value(str(v))}" for name, v in environment.items()}
+    exports = [assignments.pop(name) for name in environment if _SHELL_NAME_PATTERN.fullmatch(name)]
+    prefix = ["/usr/bin/env", "--", *assignments.values()] if assignments else []
     lines = [
         "#!/bin/bash -e",
         *(f"#SBATCH --{name}={count}" for name, count in counts.items() if count),
         'export PSIJ_NODEFILE="${NODELEASE_HOSTFILE:-$(mktemp)}"',
         # Through a bridge, it runs under Slurm.
         '[ "$NODELEASE_HOSTFILE" ] || srun printenv SLURMD_NODENAME | sort -V > "$PSIJ_NODEFILE"',
-        *(f"export {shlex.quote(name)}={_quote_value(str(value))}" for name, value in environment.items()),
-        f"exec {shlex.join(launch_command)}",
+        *(f"export {assignment}" for assignment in exports),
+        " ".join(["exec", *prefix, *map(_quote_word, launch_command)]),
     ]
     return "\n".join(lines) + "\n"
 
@@ -222,4 +234,9 @@ def _format_script(spec: Any, launch_command: list[str]) -> str:
 def _quote_value(value: str) -> str:
     """As PSI/J specifies, `${NAME}` in a variable's value is expanded, and nothing else."""
     parts = enumerate(_VARIABLE_PATTERN.split(value))
-    return "".join(f'"{part}"' if index % 2 else shlex.quote(part) for index, part in parts)
+    return "".join(f'"{part}"' if index % 2 else _quote_word(part) for index, part in parts)
+
+
+def _quote_word(word: str) -> str:
+    """The submission of a script replaces each literal CRLF with LF."""
+    return shlex.quote(word).replace("\r", r"'$'\r''")

@@ -53,7 +53,7 @@ def get_run(ledger: Ledger, kind: OwnerKind, reference: str, caller: str | None)
             return others[0]
         summary = next((s for s in reversed(ledger.run_summaries.values()) if s.owner == owner), None)
     if summary is not None:
-        raise ExpiredError(describe_summary(ledger, summary))
+        raise ExpiredError(describe_summary(ledger, summary), state=_get_final_state(summary))
     message = f"{'urgent request' if kind == 'urgent' else kind} {reference!r} does not exist"
     if len(ledger.run_summary_records) >= _get_summary_record_limit(ledger):
         message += f", unless it ended before the latest {len(ledger.run_summaries)} requests and jobs"
@@ -89,8 +89,12 @@ def _get_content_digest(record: RunRecord) -> bytes:
     return record.content_digest or compute_content_digest(record)  # Release 0.3.1 stored none.
 
 
+def _get_final_state(summary: RunSummary) -> str:
+    return "interrupted" if summary.is_interrupted else summary.state
+
+
 def describe_summary(ledger: Ledger, summary: RunSummary) -> str:
-    state = "interrupted" if summary.is_interrupted else summary.state
+    state = _get_final_state(summary)
     return (
         f"{summary.owner} of user {summary.user!r} has ended with {state=}; its details are "
         f"deleted, because history_record_count={ledger.policy.history_record_count} later ones have ended"
