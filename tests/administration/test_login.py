@@ -11,8 +11,10 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import threading
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -165,6 +167,27 @@ def test_expired_token_is_refused_but_a_running_program_renews_its_own(cluster, 
 
     with running_clients[0] as client:
         assert client.get_status().node_count == asyncio.run(get_status()).node_count == 1
+
+
+def test_login_near_its_expiry_is_renewed_without_waiting_for_a_blocked_munged(cluster, munged, monkeypatch):
+    path, is_released, calls = write_client_config(cluster, None), threading.Event(), []
+    nodelease.login(path, munge_socket=munged[0])
+    config, now = load_client_config(path), time.time()
+
+    def block_encoding(*_):
+        calls.append("started")
+        is_released.wait(TIMEOUT_S)
+        calls.append("ended")
+        raise UnauthenticatedError("munged has failed")
+
+    monkeypatch.setattr(munge, "encode_credential", block_encoding)
+    monkeypatch.setattr(session, "time", SimpleNamespace(time=lambda: now))
+    now = config.expiry_time - 10
+    with Client(path, timeout_s=TIMEOUT_S) as client:
+        now += 6
+        assert client.get_status().node_count == 1
+        assert wait_until(lambda: calls, TIMEOUT_S, "the renewal") == ["started"]
+    is_released.set()
 
 
 def test_replayed_credential_is_refused_also_by_another_munged(cluster, munged):

@@ -9,8 +9,10 @@ from nodelease.client.blocking_transport import BlockingTransport
 from nodelease.client.config import ClientConfig, SavedLogin, find_client_config, get_login_path
 from nodelease.client.session import Session
 from nodelease.client.specs import DurationLike, PathLike, create_spec
+from nodelease.client.thread_task import ThreadTask
 from nodelease.config import load_toml
 from nodelease.files import replace_synced_file
+from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.errors import InvalidInputError, UnauthenticatedError, UnavailableError
 from nodelease.protocol.login import LoginPayload, LoginRequest
@@ -18,6 +20,7 @@ from nodelease.protocol.tokens import LOGIN_PATH, Token, hash_token
 
 RESPONSE_TIMEOUT_S = 5.0
 MAX_ATTEMPT_COUNT = 3
+POLL_INTERVAL_S = 0.001
 
 
 def login(
@@ -69,9 +72,7 @@ async def request_token(
             authorities=authorities,
             lifetime_s=lifetime_s,
         )
-        body = LoginRequest(
-            credential=munge.encode_credential(msgspec.json.encode(payload), config.munge_socket)
-        )
+        body = LoginRequest(credential=await _encode_credential(session, payload, config, deadline_s))
         try:
             return secret, await session.request(
                 "POST", LOGIN_PATH, Token, body, deadline_s=deadline_s, response_timeout_s=RESPONSE_TIMEOUT_S
@@ -82,3 +83,19 @@ async def request_token(
     raise UnavailableError(
         f"no scheduler has stored the login's token in {MAX_ATTEMPT_COUNT=}; the store may have no quorum"
     )
+
+
+async def _encode_credential(
+    session: Session, payload: LoginPayload, config: ClientConfig, deadline_s: float | None
+) -> str:
+    """libmunge blocks, and takes no timeout."""
+
+    async def call_library() -> str:
+        return munge.encode_credential(msgspec.json.encode(payload), config.munge_socket)
+
+    task = ThreadTask(call_library())
+    while not task.done():
+        if deadline_s is not None and read_clock_s() >= deadline_s:
+            raise UnavailableError(f"munged on {os.uname().nodename} has not answered by the call's deadline")
+        await session.transport.sleep(POLL_INTERVAL_S)
+    return task.result()

@@ -43,7 +43,7 @@ MIN_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 0.2
 MAX_REDIRECT_COUNT = 4
 MAX_WAIT_S = 3600.0  # A server ends a longer long poll.
-MIN_RENEWAL_INTERVAL_S = 30.0  # Of a login's token.
+MIN_RENEWAL_INTERVAL_S = 30.0  # Of a login's token that has already expired when the session gets it.
 RENEWAL_TIMEOUT_S = 0.5  # The call that renews it may be an urgent request.
 RELAY_DURATION_S = 10.0  # For this long, followers relay the calls to a leader whose path has failed.
 
@@ -87,26 +87,31 @@ class Session:
 
     def _schedule_renewal(self, expiry_time: float) -> None:
         """A program that outlasts half of its login's remaining time logs in again, and saves nothing."""
-        self._expiry_time = expiry_time
-        self._renewal_time = time.time() + max((expiry_time - time.time()) / 2, MIN_RENEWAL_INTERVAL_S)
+        self._expiry_time, remaining_s = expiry_time, expiry_time - time.time()
+        self._renewal_time = time.time() + (remaining_s / 2 if remaining_s > 0 else MIN_RENEWAL_INTERVAL_S)
 
-    async def _renew_login(self) -> None:
-        """One caller renews. The others wait for it only if the token has expired."""
+    async def _renew_login(self, deadline_s: float) -> None:
+        """One caller renews, by its call's `deadline_s`. The others wait only if the token has expired."""
         from nodelease.client.login import request_token
 
         is_expired = time.time() >= self._expiry_time
         lock = self._renewal_locks.setdefault(os.getpid(), threading.Lock())
         if not lock.acquire(blocking=False):
-            while is_expired and lock.locked():
+            while is_expired and lock.locked() and read_clock_s() < deadline_s:
                 await self.transport.sleep(MIN_BACKOFF_S)
             return
         try:
-            deadline_s = read_clock_s() + (self.timeout_s if is_expired else RENEWAL_TIMEOUT_S)
+            if not is_expired:
+                now_s = read_clock_s()
+                deadline_s = now_s + min(RENEWAL_TIMEOUT_S, (deadline_s - now_s) / 4)
             secret, token = await request_token(self, self._config, deadline_s=deadline_s)
             self.transport.headers = create_headers(msgspec.structs.replace(self._config, token=secret))
             self._schedule_renewal(token.expiry_time or 0.0)
         except NodeleaseError:  # The call has the present token, and fails if that has expired.
-            self._schedule_renewal(self._expiry_time)
+            if time.time() < self._expiry_time:
+                self._schedule_renewal(self._expiry_time)
+            elif is_expired and read_clock_s() + MAX_BACKOFF_S >= deadline_s:
+                raise
         finally:
             lock.release()
 
@@ -134,8 +139,10 @@ class Session:
         `queue_ids` keeps each pilot's queue id from its first answer. A later call then raises
         `NotFoundError` if another pilot has taken the name, and so repeats the task ids.
         """
-        if time.time() >= self._renewal_time and path != LOGIN_PATH:
-            await self._renew_login()
+        may_renew = path != LOGIN_PATH
+        if may_renew and time.time() >= self._renewal_time:
+            await self._renew_login(read_clock_s() + self.timeout_s if deadline_s is None else deadline_s)
+            may_renew = False
         if pilot is not None:
             path = f"/v1/pilots/{validate_name('pilot', pilot)}/tasks{path}"
         parameters = {name: value for name, value in query.items() if value is not None}
@@ -165,6 +172,10 @@ class Session:
                 watches_leader,
             )
             response = await self._send_call(call, pilot, deadline_s)
+            is_rejected = response.status == http.HTTPStatus.UNAUTHORIZED
+            if is_rejected and may_renew and time.time() >= self._renewal_time:  # It has expired meanwhile.
+                await self._renew_login(call.deadline_s)
+                response = await self._send_call(call, pilot, deadline_s)
         if pilot is not None and queue_ids is not None and response.queue_id:
             queue_ids.setdefault(pilot, response.queue_id)
         return _decode_response(response, result_type)
