@@ -7,7 +7,7 @@ from nodelease.pilot import views
 from nodelease.pilot.dispatch.preemption import EXIT_TIMEOUT_S
 from nodelease.protocol.attempts import Cancel
 from nodelease.protocol.coroutines import run_synchronously
-from tests.pilot.harness import STEP_S, Harness, create_task
+from tests.pilot.harness import MISSING_DIRECTORY_EXIT_CODE, STEP_S, Harness, create_task
 
 LONG_S = 1000
 
@@ -206,3 +206,15 @@ def test_next_task_takes_over_the_victim_of_a_cancelled_one():
         harness.dispatcher.dispatch(harness.now_s)
         harness.run_for(3)
         assert harness.preempted_ids == [4] and harness.list_started_ids()[4:] == [6]
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_task_with_a_missing_directory_kills_each_victim_once(node_count):
+    harness = start_harness(node_count=node_count, slots=1)
+    harness.submit(
+        create_task(0, 1, MISSING_DIRECTORY_EXIT_CODE, priority=10, preempt=True, working_directory="/x")
+    )
+    harness.run_for(120)
+    assert harness.queue.counts["failed"] == 1
+    assert sorted(harness.preempted_ids) == list(range(1, node_count + 1))
+    assert sum(len(node.processes) for node in harness.nodes.values()) == node_count

@@ -530,6 +530,8 @@ class Dispatcher:
         self.queue.append(Ended(outcome, is_unsaved and self._has_outlasted_holder(session, outcome, now_s)))
         if attempt.task.phase == "running":
             self.placement.claim_for_dependents(session, attempt.task, now_s)
+        elif outcome.is_directory_missing and attempt.task.id in self.queue.unfinished_tasks:
+            self.placement.claim_for_restart(session, attempt.task, now_s)
 
     def _has_outlasted_holder(self, session: Session, outcome: Outcome, now_s: float) -> bool:
         remaining_s = session.end_time_s - self.clock_offset_s - now_s

@@ -8,7 +8,7 @@ from itertools import islice
 from nodelease.pilot.dispatch.duration_affinity import DurationAffinity
 from nodelease.pilot.dispatch.holder_lifetimes import HolderLifetimes
 from nodelease.pilot.dispatch.node_health import NodeHealth
-from nodelease.pilot.dispatch.retries import RetryPolicy
+from nodelease.pilot.dispatch.retries import MAX_RESTART_DELAY_S, RetryPolicy
 from nodelease.pilot.dispatch.session import Claim, Resources, Session, covers_shape, subtract_shape
 from nodelease.pilot.dispatch.window import MAX_SKIPPED_TASK_COUNT, LaunchWindow
 from nodelease.pilot.queue.entries import Entry, Rank, Shape, TaskStatus
@@ -87,7 +87,11 @@ class Placement:
         for claim in list(session.claims.values()) if session.claims else ():
             if not self._is_claim_valid(session, claim, now_s, clock_offset_s):
                 self.remove_claim(claim.rank[2])
-            elif session.has_capacity_for(claim.shape) and self._window.is_launchable(*claim[:2]):
+            elif (
+                session.has_capacity_for(claim.shape)
+                and self._window.is_launchable(*claim[:2])
+                and (not claim.kept_until_s or self.may_start(session, claim.rank[2], now_s, clock_offset_s))
+            ):
                 return claim[:2]
         if len(candidates) > 1:
             candidates = self._order_candidates(session, candidates, now_s)
@@ -159,6 +163,12 @@ class Placement:
         ):
             self.add_claim(session, Claim(rank, task.entry.shape, now_s + MAX_PUBLICATION_WAIT_S))
 
+    def claim_for_restart(self, session: Session, task: TaskStatus, now_s: float) -> None:
+        """`task` has missed its directory. Without a claim, each attempt would kill its victims again."""
+        if task.entry.spec.preempt and not self._retries.has_untried_node(task):
+            kept_until_s = now_s + MAX_RESTART_DELAY_S
+            self.add_claim(session, Claim(task.get_rank(), task.entry.shape, kept_until_s=kept_until_s))
+
     def _claim_for_overtaking_tasks(
         self, session: Session, order: int, now_s: float, clock_offset_s: float
     ) -> None:
@@ -178,6 +188,8 @@ class Placement:
             return False
         if claim.staged_until_s is not None:
             return task.is_staged and now_s < claim.staged_until_s
+        if now_s < claim.kept_until_s:
+            return not session.is_silent and session.is_held_indefinitely
         return (
             task.phase == "admitted"
             and not session.is_silent

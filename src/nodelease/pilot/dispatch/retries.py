@@ -20,6 +20,13 @@ class RetryPolicy:
         self._granted_sessions = granted_sessions
         self._health = health
 
+    def has_untried_node(self, task: TaskStatus) -> bool:
+        failed_nodes = {record.node for record in task.history if is_failure(record.outcome)}
+        return any(
+            name not in failed_nodes and session.capacity.count_tasks(task.entry.shape)
+            for name, session in self._granted_sessions.items()
+        )
+
     def may_start(self, session: Session, task: TaskStatus, now_s: float) -> bool:
         node, waited_s = session.record.node, now_s - task.failed_at_s
         if task.history[-1].outcome.node_error:

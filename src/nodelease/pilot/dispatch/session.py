@@ -36,6 +36,7 @@ class Claim(NamedTuple):
     rank: Rank
     shape: Shape
     staged_until_s: float | None = None  # For a staged task. Only lower priorities yield to such a claim.
+    kept_until_s: float = 0.0  # Until then it also outlasts the restart delay of its task.
 
 
 class RunningAttempt(Struct, gc=False):
