@@ -111,12 +111,13 @@ def test_exit_of_preempted_job_is_no_result(client, run_json, tmp_path):
 
 
 def test_pilot_ends_when_each_worker_has_succeeded_once(cluster, client, run_json, tmp_path):
-    """One worker succeeds at once, and one fails first. The pilot's process is killed between them."""
+    """One worker succeeds at once, and one fails first. A purge and a failover come between them."""
     script = f"""cd {tmp_path}; echo $NODELEASE_NODE >> starts; mkdir first 2> /dev/null && exit 0
         until [ -e go ]; do sleep 0.05; done; ! mkdir failed 2> /dev/null"""
     options = ("--nodes=2", f"--worker-command=sh -c '{script}'", "--until-success", *URGENT)
     run_json("pilot", "start", "train", *options)
     wait_until(lambda: client.get_task_summary("train").counts["succeeded"], TIMEOUT_S, "the first success")
+    assert client.purge_tasks("train", None).counts["succeeded"] == 1
     [process] = [p for p in cluster.list_processes() if p.role == "pilot" and "train" in p.name]
     os.kill(process.pid, signal.SIGKILL)
     wait_until(lambda: client.get_pilot("train").incarnation > 1, TIMEOUT_S, "a new process")

@@ -337,3 +337,22 @@ def test_pool_that_starts_again_under_its_id_gets_its_reports(is_stopped):
         if is_stopped:
             harness.workload.pool.end("it was stopped")
         harness.run_for(1)
+
+
+@pytest.mark.parametrize("is_reclaimed", [False, True])
+def test_walltime_does_not_excuse_a_worker_as_a_reclaim_does(is_reclaimed):
+    harness = PoolHarness(2)
+    harness.grant("n0", lifetime_s=30)
+    harness.run_for(1)
+    harness.grant("n1", lifetime_s=29)
+    harness.start_pool(until_success=True)
+    pool = harness.workload.pool
+    pool.success_counts["n0"], pool._final_nodes = 1, {"n0", "n1"}
+    if is_reclaimed:
+        harness.revoke("n0")
+        harness.revoke("n1")
+    outcomes = set()
+    for _ in range(round(40 / STEP_S)):
+        harness.step()
+        outcomes.add(pool.has_succeeded)
+    assert (True in outcomes) == is_reclaimed

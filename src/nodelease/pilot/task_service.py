@@ -20,6 +20,7 @@ from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.queue.validation import validate_submission
 from nodelease.pilot.restored_output import MissingOutputScanner
 from nodelease.pilot.service import PilotService
+from nodelease.pilot.workers.service import list_protected_ids
 from nodelease.protocol.attempts import AttemptId
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.containers import create_missing_launcher_error
@@ -168,7 +169,9 @@ class TaskService:
         """Return once a snapshot has deleted the tasks' pages."""
         async with self.read_queue() as dispatcher:
             selection = self._admit_selection(selection, call_id, actor, "tasks_purged")
-            await selections.purge_tasks(dispatcher.queue, selection, self._delete_outputs)
+            workload = self._service.core.workload
+            kept_ids = await list_protected_ids(dispatcher.queue, workload.pool) if workload else ()
+            await selections.purge_tasks(dispatcher.queue, selection, self._delete_outputs, kept_ids)
             self._complete_call(call_id)
             position = self._service.core.request_commit(dispatcher.queue)
         await self._service.wait_until(lambda: self._service.snapshot_position >= position)

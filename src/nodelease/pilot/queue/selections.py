@@ -1,8 +1,9 @@
 """The requests that take a `TaskSelection`: cancellation, purge and waiting."""
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from itertools import pairwise
 
 from nodelease.pilot.queue import states
 from nodelease.pilot.queue.entries import IdRange
@@ -43,10 +44,17 @@ def plan_cancellation(queue: TaskQueue, selection: TaskSelection) -> list[Cancel
     return [Cancelled(id_ranges) for id_ranges in reversed(ranges_by_record.values())]
 
 
-def _plan_purge(queue: TaskQueue, selection: TaskSelection) -> Iterator[Purged]:
+def _exclude_ids(id_ranges: list[IdRange], sorted_ids: Sequence[int]) -> Iterator[IdRange]:
+    for first, last in id_ranges:
+        inner_ids = sorted_ids[bisect_left(sorted_ids, first) : bisect_right(sorted_ids, last)]
+        bounds = pairwise([first - 1, *inner_ids, last + 1])
+        yield from ((lower + 1, upper - 1) for lower, upper in bounds if upper - lower > 1)
+
+
+def _plan_purge(queue: TaskQueue, selection: TaskSelection, kept_ids: Sequence[int]) -> Iterator[Purged]:
     """Yield records that are each quick to apply, with the tasks that have finished by then, if any."""
     parts_by_record: dict[int, list[range]] = defaultdict(list)
-    for first, last in merge_ranges(queue, selection):
+    for first, last in _exclude_ids(merge_ranges(queue, selection), kept_ids):
         for index in range(first // PURGE_ID_COUNT, last // PURGE_ID_COUNT + 1):
             start = index * PURGE_ID_COUNT
             parts_by_record[index].append(range(max(first, start), min(last + 1, start + PURGE_ID_COUNT)))
@@ -56,14 +64,17 @@ def _plan_purge(queue: TaskQueue, selection: TaskSelection) -> Iterator[Purged]:
 
 
 async def purge_tasks(
-    queue: TaskQueue, selection: TaskSelection, delete_outputs: Callable[[list[str]], Awaitable[None]]
+    queue: TaskQueue,
+    selection: TaskSelection,
+    delete_outputs: Callable[[list[str]], Awaitable[None]],
+    kept_ids: Iterable[int] = (),
 ) -> None:
-    """Purge the finished tasks of `selection`. The next snapshot deletes their pages.
+    """Purge the finished tasks of `selection`, except `kept_ids`. The next snapshot deletes their pages.
 
     Output files go first, so that a repeat of an interrupted purge still finds those that remain.
     `delete_outputs` waits for the commit of the results.
     """
-    for record in _plan_purge(queue, selection):
+    for record in _plan_purge(queue, selection, sorted(kept_ids)):
         await queue.source.yield_control()
         if record.id_ranges:
             await delete_outputs(await list_output_files(queue, record.id_ranges))

@@ -77,6 +77,7 @@ class WorkerPool:
         self._ended_pool = ("", "")  # (id, reason)
         self._now_s = self._reconciled_at_s = now_s
         self._grants_version = -1
+        self._is_walltime_ending = False
         if stored_spec is not None:
             self._adopt_tasks(stored_spec)
 
@@ -86,12 +87,18 @@ class WorkerPool:
 
     @property
     def has_succeeded(self) -> bool:
-        """Whether each worker has succeeded, apart from those whose nodes the pilot has lost."""
+        """Whether each worker has succeeded, apart from those whose nodes were lost before the walltime."""
         if (spec := self.spec) is None or not self.success_counts or self.tasks:
             return False
         sessions = self._dispatcher.granted_sessions.values()
         has_enough = self.worker_count is not None and self.success_counts.total() >= self.worker_count
-        return has_enough or not any(self._count_due_workers(spec, session) for session in sessions)
+        if has_enough:
+            return True
+        if self._is_walltime_ending:
+            return self._final_nodes <= self.success_counts.keys() and not any(
+                self._count_missing_workers(spec, session) for session in sessions
+            )
+        return not any(self._count_due_workers(spec, session) for session in sessions)
 
     def start(self, spec: WorkerPoolSpec) -> None:
         """Start a pool. It replaces one whose program has stopped reporting."""
@@ -154,6 +161,13 @@ class WorkerPool:
                 self.end("the pilot has ended", keeps_notice=True)
             elif spec.lease_s is not None and self.silence_s > spec.lease_s:
                 self.end(f"its program sent no report for lease_s={spec.lease_s:g}")
+        # Loans and reclaims end earlier. Without such a grant it keeps its value, as the nodes leave.
+        if lasting_sessions := [
+            session
+            for session in self._dispatcher.granted_sessions.values()
+            if session.grant and not session.grant.is_loan and session.grant.reclaim_time_s is None
+        ]:
+            self._is_walltime_ending = all(map(self._is_reclaimed, lasting_sessions))
         self._track_tasks()
         if self.spec is not None and self.spec == self.stored_spec:
             self._match_nodes(self.spec)
@@ -263,6 +277,9 @@ class WorkerPool:
             )
         ):
             return 0
+        return self._count_missing_workers(spec, session)
+
+    def _count_missing_workers(self, spec: WorkerPoolSpec, session: Session) -> int:
         running_count = sum(task_id in self.tasks for task_id in session.attempts)
         return max(
             0,

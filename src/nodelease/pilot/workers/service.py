@@ -9,9 +9,10 @@ from collections.abc import Awaitable, Callable
 from nodelease.pilot import views
 from nodelease.pilot.core import PilotCore
 from nodelease.pilot.log.values import ValueStorage, load_value, store_value
+from nodelease.pilot.queue.entries import TaskStatus
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.workers.advice import AdvisedWorkload
-from nodelease.pilot.workers.pool import is_counted
+from nodelease.pilot.workers.pool import WorkerPool, is_counted
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import ConflictError, UnavailableError
 from nodelease.protocol.workers import (
@@ -33,12 +34,23 @@ async def read_pool_spec(storage: ValueStorage) -> WorkerPoolSpec | None:
 
 
 async def list_succeeded_nodes(queue: TaskQueue, spec: WorkerPoolSpec | None) -> list[str]:
-    """Return the node of each worker whose success `spec` counts. The queue's results are the only record."""
+    return [status.history[-1].node for status in await _list_succeeded_workers(queue, spec)]
+
+
+async def list_protected_ids(queue: TaskQueue, pool: WorkerPool) -> set[int]:
+    """Return the workers that a purge must keep, because a successor would start them again."""
+    spec = pool.spec or pool.stored_spec
+    unfinished_ids = {id for id, task in pool.tasks.items() if spec and is_counted(spec, task.status)}
+    return unfinished_ids | {status.id for status in await _list_succeeded_workers(queue, spec)}
+
+
+async def _list_succeeded_workers(queue: TaskQueue, spec: WorkerPoolSpec | None) -> list[TaskStatus]:
+    """Return each worker whose success `spec` counts. The queue's results are the only record."""
     if spec is None or not spec.until_success:
         return []
     page = await views.list_tasks(queue, spec.first_task_id - 1, queue.next_id, "succeeded")
     statuses = [await views.find_status(queue, task.id) for task in page.tasks]
-    return [status.history[-1].node for status in statuses if status and is_counted(spec, status)]
+    return [status for status in statuses if status and is_counted(spec, status)]
 
 
 class WorkerService:
