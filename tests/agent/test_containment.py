@@ -112,7 +112,9 @@ async def test_task_gets_minimal_environment_and_inline_output(site):
     assert all(environment.pop(name) for name in ("PATH", "HOME", "LANG", "TMPDIR"))
     assert environment.pop("NODELEASE_CHECKPOINT_PIPE").startswith("/")
     thread_variables = environment.pop("NODELEASE_RUN_VARIABLES").split(",")
-    assert all(environment.pop(name).isdigit() for name in thread_variables)
+    assert all(
+        environment.pop(name).isdigit() for name in [*thread_variables, "NODELEASE_DEFAULT_THREAD_COUNT"]
+    )
     assert environment == {
         "NODELEASE_SLOTS": "1",
         "USER": site.agent_user,

@@ -55,10 +55,11 @@ def test_thread_count_of_the_user_is_kept(client, monkeypatch):
     assert run_task(client, PRINT_THREADS) == ["1", "7", "-"]
 
 
-def test_task_does_not_pass_its_default_thread_count_to_what_it_submits(client):
+def test_task_passes_only_a_changed_thread_count_to_what_it_submits(client):
     script = "from nodelease.client.inheritance import *; from nodelease.protocol.inheritance import *; "
     script += "print('OMP_NUM_THREADS' in unpack_variables(capture_inheritance('ALL')))"
     assert run_task(client, shlex.join([sys.executable, "-c", script])) == ["False"]
+    assert run_task(client, "OMP_NUM_THREADS=77 " + shlex.join([sys.executable, "-c", script])) == ["True"]
 
 
 RUN_OPTIONS = "--nodes 1 --walltime 2m --wait"
@@ -78,6 +79,21 @@ def test_command_has_the_soft_limits_of_its_submitter(client, arguments, expecte
     script = f"ulimit -Ss 3000; ulimit -Sn 200; ulimit -Sc 0; {CLI} {arguments}"
     output = subprocess.check_output(["bash", "-c", script], text=True, timeout=TIMEOUT_S)
     assert f"limits {expected_stack} 200 0 -" in output
+
+
+def test_script_without_exports_and_its_remote_shell_keep_the_limits(client, tmp_path):
+    script = f"""#!/bin/bash
+#SBATCH --time=2 --export=NONE
+{PRINT_LIMITS}
+ulimit -Ss 4000; umask 027
+$NODELEASE_RSH $SLURMD_NODENAME 'echo remote $(ulimit -Ss) $(umask)'
+"""
+    (path := tmp_path / "job.sh").write_text(script)
+    command = (
+        f"ulimit -Ss 3000; ulimit -Sn 200; ulimit -Sc 0; {CLI} job submit --wait --batch-script -- {path}"
+    )
+    output = subprocess.check_output(["bash", "-c", command], text=True, timeout=TIMEOUT_S)
+    assert "limits 3000 200 0 -" in output and "remote 4000 0027" in output
 
 
 @pytest.mark.parametrize("value", ["nofile:-1,memlock:0,cpu:1", "nofile:999999999999,stack:x"])

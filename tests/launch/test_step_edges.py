@@ -118,8 +118,7 @@ def test_job_of_a_submitter_that_has_called_mpi_init_forms_a_world(client, share
 def test_remote_shell_reads_the_variables_of_its_parent_without_a_private_proc():
     program = """
 from nodelease.launch.remote_shell import _read_parent_variables
-from nodelease.protocol.inheritance import unpack_variables
-print(unpack_variables(_read_parent_variables()).get("MODE"))
+print(_read_parent_variables()[b"MODE"].decode())
 """
     script = 'env -u MODE "$0" -c "$1"; true'
     argv = ["unshare", "--pid", "--fork", "env", "MODE=exact", "sh", "-c", script, sys.executable, program]

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.inheritance import (
+    DEFAULT_VALUE_VARIABLE,
     LIMITS_VARIABLE,
     RUN_NAMES_VARIABLE,
     Inheritance,
@@ -69,7 +70,10 @@ def _parse_export(export: Export) -> tuple[str, ...]:
 def _pack_selection(
     variables: tuple[tuple[bytes, bytes], ...], names: tuple[str, ...], limits: bytes
 ) -> bytes:
-    run_names = dict(variables).get(RUN_NAMES_VARIABLE.encode(), b"").split(b",")
+    values = dict(variables)
+    run_names = values.get(RUN_NAMES_VARIABLE.encode(), b"").split(b",")
+    if default_value := values.get(DEFAULT_VALUE_VARIABLE.encode()):
+        run_names = [name for name in run_names if values.get(name) == default_value]
     return pack_variables(
         {
             name: value

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import os
 import re
 import shlex
 import sys
@@ -12,7 +13,7 @@ from nodelease.launch.leftovers import REMOTE_SHELL_NAME
 from nodelease.launch.step_client import LOST_NODE_EXIT_CODE, fetch_own_access, select_node_indices
 from nodelease.linux import PR_SET_NAME, read_process_stat, set_process_option
 from nodelease.protocol.errors import InvalidInputError, NodeleaseError
-from nodelease.protocol.inheritance import Inheritance, pack_variables
+from nodelease.protocol.inheritance import LIMITS_VARIABLE, Inheritance, format_soft_limits, pack_variables
 from nodelease.protocol.message import Command
 from nodelease.protocol.shell import create_shell_command
 
@@ -32,10 +33,13 @@ def run_remote_shell(arguments: list[str]) -> int:
             raise InvalidInputError(f"{arguments=} is not of the form NODE COMMAND...")
         access = asyncio.run(fetch_own_access())
         node_indices = select_node_indices(access, words[0], all_nodes=False)
-        command = Command(create_shell_command(_TRAP + " ".join(words[1:])))
+        argv, variables = create_shell_command(_TRAP + " ".join(words[1:])), {}
         options = arguments[: -len(words)]
         if EXPORT_OPTION in options:
-            command = Command(tuple(shlex.split(" ".join(words[1:]))), inheritance=_read_parent_variables())
+            argv, variables = tuple(shlex.split(" ".join(words[1:]))), _read_parent_variables()
+        os.umask(umask := os.umask(0o077))
+        variables[LIMITS_VARIABLE.encode()] = format_soft_limits()
+        command = Command(argv, inheritance=Inheritance(umask, pack_variables(variables)))
         has_input = not any(map(_NO_INPUT_PATTERN.match, options))
         result = run_in_foreground(
             access, node_indices, 1, command, has_input=has_input, is_remote_shell=True
@@ -46,12 +50,12 @@ def run_remote_shell(arguments: list[str]) -> int:
     return get_shell_exit_code(result.exit_code)
 
 
-def _read_parent_variables() -> Inheritance:
+def _read_parent_variables() -> dict[bytes, bytes]:
     """The script `nodelease-rsh` and its shell have changed those of this process."""
     parent_pid = int(read_process_stat("self")[1])  # /proc may be that of an outer PID namespace.
     with open(f"/proc/{parent_pid}/environ", "rb") as file:
         entries = (entry.partition(b"=") for entry in file.read().split(b"\0"))
-    return Inheritance(variables=pack_variables({name: value for name, _, value in entries if name}))
+    return {name: value for name, _, value in entries if name}
 
 
 if __name__ == "__main__":

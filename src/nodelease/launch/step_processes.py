@@ -209,7 +209,9 @@ class StepProcesses:
     ) -> tuple["subprocess.Popen[bytes]", dict[int, int]]:
         """Return the process and the descriptors from which its streams are read, which `stack` closes."""
         request, command = self._request, self._command
-        umask = command.inheritance.umask if command.inheritance else None
+        # A remote shell has the run's variables, but the umask and limits of its caller.
+        inheritances = [each for each in (command.inheritance, request.command.inheritance) if each]
+        umask = next((each.umask for each in reversed(inheritances) if each.umask is not None), None)
         environment = self._account_environment | unpack_variables(command.inheritance)
         environment |= {"PWD": command.working_directory} | command.environment
         exported_variables = unpack_variables(request.command.inheritance) if request.is_remote_shell else {}
@@ -229,7 +231,9 @@ class StepProcesses:
         if request.is_external:
             environment[RUN_DIGEST_VARIABLE] = ""
         cpu_indices = select_cpus(self._context.cores, local_rank, request.step.ranks_per_node)
-        limits = {resource.RLIMIT_NOFILE: INHERITED_DESCRIPTOR_LIMITS} | compute_limits(command.inheritance)
+        limits = {resource.RLIMIT_NOFILE: INHERITED_DESCRIPTOR_LIMITS}
+        for inheritance in inheritances:
+            limits |= compute_limits(inheritance)
         if request.command.environment.get("SLURM_CPU_BIND", "").lower().endswith(("none", "no")):
             cpu_indices = ()
 

@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from nodelease.protocol import slurm_options, srun_options
 from nodelease.protocol.errors import InvalidInputError
-from nodelease.protocol.inheritance import pack_variables, unpack_variables
+from nodelease.protocol.inheritance import LIMITS_VARIABLE, find_variables, pack_variables, unpack_variables
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import MAX_NODE_COUNT
 from nodelease.protocol.slurm_options import Options, match_value, parse_count
@@ -164,8 +164,11 @@ def _derive_node_count(options: Options, slot_count: int) -> Options:
 def _narrow_inheritance(command: Command, names: set[str] | None) -> Command:
     if names is None or command.inheritance is None:
         return command
-    variables = unpack_variables(command.inheritance)
-    selection = {os.fsencode(name): os.fsencode(variables[name]) for name in names & variables.keys()}
+    variables = {
+        name: value for name, value in unpack_variables(command.inheritance).items() if name in names
+    }
+    variables |= find_variables(command.inheritance, [LIMITS_VARIABLE])
+    selection = {os.fsencode(name): os.fsencode(value) for name, value in variables.items()}
     inheritance = msgspec.structs.replace(command.inheritance, variables=pack_variables(selection))
     return msgspec.structs.replace(command, inheritance=inheritance)
 

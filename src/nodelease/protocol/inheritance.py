@@ -15,6 +15,8 @@ from nodelease.protocol.errors import InvalidInputError
 MAX_INHERITED_BYTES = 2**20  # Before compression.
 # In a run, it names further variables that describe the run. What the run submits does not inherit them.
 RUN_NAMES_VARIABLE = "NODELEASE_RUN_VARIABLES"
+# In a task, the value that the node has given those variables. One with another value is inherited.
+DEFAULT_VALUE_VARIABLE = "NODELEASE_DEFAULT_THREAD_COUNT"
 # Among the inherited variables, which every release passes on, it has the submitter's soft limits, such as
 # "stack:8388608,core:-1". No command gets it as a variable.
 LIMITS_VARIABLE = "NODELEASE_SOFT_LIMITS"

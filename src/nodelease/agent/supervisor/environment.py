@@ -12,7 +12,12 @@ from nodelease.agent.containment.settings import NamespaceSettings
 from nodelease.agent.effects import StartProcess
 from nodelease.agent.supervisor.process_creation import EncodedVariables
 from nodelease.launch.environment import DEFAULT_TMPDIR_VARIABLE
-from nodelease.protocol.inheritance import RUN_NAMES_VARIABLE, Inheritance, unpack_variables
+from nodelease.protocol.inheritance import (
+    DEFAULT_VALUE_VARIABLE,
+    RUN_NAMES_VARIABLE,
+    Inheritance,
+    unpack_variables,
+)
 from nodelease.protocol.message import Command
 
 _CACHE_SIZE = 8
@@ -53,7 +58,8 @@ class Environments:
             ):
                 thread_count = max(1, len(os.sched_getaffinity(0)) * start.limits.slots // start.node_slots)
                 names = [name for name in THREAD_VARIABLES if name not in variables | command.environment]
-                variables |= dict.fromkeys(names, str(thread_count)) | {RUN_NAMES_VARIABLE: ",".join(names)}
+                variables |= dict.fromkeys([*names, DEFAULT_VALUE_VARIABLE], str(thread_count))
+                variables[RUN_NAMES_VARIABLE] = ",".join(names)
             for name in variables.keys() & command.environment.keys():
                 del variables[name]
             if len(self._defaults) >= _CACHE_SIZE:
