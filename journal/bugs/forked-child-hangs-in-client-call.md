@@ -10,4 +10,6 @@
   call that uses a client. A lock could be held by a daemon thread that the interpreter's exit has halted.
 - **Cost:** Two `ioctl` calls and a `poll` in Python for each TLS operation. The fork goes ahead after 5 s. The threads of other
   libraries, and an `AsyncClient` on another thread, are not covered.
+- **Result:** None of 4,576 children hung. In three alternating runs on a loaded host, `get_status` took 1.3, 1.4 and 1.1 ms of CPU time,
+  and 1.0, 1.2 and 1.3 ms before.
 - **Tests:** `tests/client/test_fork_safety.py`.
