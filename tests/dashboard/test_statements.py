@@ -8,7 +8,7 @@ import pytest
 from playwright.sync_api import expect
 
 from nodelease.protocol.history import Usage, UsageReport
-from nodelease.protocol.resources import Event, Loan, Principal, Rank, UrgentRequest
+from nodelease.protocol.resources import Event, Loan, Principal, Rank, Reservation, UrgentRequest
 from tests.dashboard.support import MOCK_ORIGIN, MOCK_TOKEN, MockScheduler, find_row, find_value, sign_in
 
 
@@ -186,3 +186,28 @@ def test_interrupted_run_is_not_shown_as_failed(page, scheduler):
     scheduler.resources["urgent/scan"].state = "failed"  # As in the scheduler's JSON.
     page.reload()
     expect(find_value(page, "State")).to_have_text("interrupted")
+
+
+def test_overview_states_a_shortage_and_the_condition_of_its_available_nodes(page, scheduler):
+    fields = {"name": "shift", "user": "alice", "state": "active", "node_count": 8, "used_node_count": 0}
+    fields |= {"start_time": 1.0, "end_time": 2.0, "labels": {}, "gpus": 0, "memory_mb": 0}
+    scheduler.overview.reservations = [Reservation(**fields, missing_node_count=3)]
+    sign_in(page, MOCK_ORIGIN, MOCK_TOKEN)
+    expect(page.locator(".error", has_text="active, lacks 3")).to_be_visible()
+    expect(page.locator("#figures")).to_contain_text("for a short request, now")
+
+
+def test_request_does_not_hold_a_node_that_it_has_lost(page, scheduler):
+    scheduler.resources["urgent/scan/returns"] = []
+    ranks = [Rank(0, "n1", "running", None), Rank(1, "n2", "lost", None)]
+    fields = {
+        "nodes": ["n1", "n2"],
+        "ranks": ranks,
+        "lost_node_count": 1,
+        "reclaimed_node_counts": {"tomo": 2},
+    }
+    open_request(page, scheduler, state="running", **fields)
+    expect(page.get_by_text("The recent events name no next owner.")).to_be_visible()
+    scheduler.overview.requests = [scheduler.resources["urgent/scan"]]
+    page.goto(f"{MOCK_ORIGIN}/#/")
+    expect(page.get_by_text("3 of 3, 1 lost")).to_be_visible()

@@ -426,3 +426,13 @@ def test_only_dependents_wait_for_an_unpublished_result_directory(priority):
     harness.run_until_finished()
     assert harness.list_started_ids()[1 + len(independent_ids) :] == sorted(set(dependent_ids) - {2, 150})
     assert {attempt_id.attempt for _, _, attempt_id in harness.starts} == {1}
+
+
+def test_explanation_of_a_running_task_says_that_its_node_is_silent():
+    harness = start_harness(create_task(100), node_count=1)
+    assert explain_task(harness.dispatcher, 1).explanation == "running on n0"
+    harness.nodes["n0"].is_partitioned = True
+    harness.run_for(TIMEOUTS.node_timeout_s / 2)
+    assert explain_task(harness.dispatcher, 1).explanation.endswith("whose agent does not answer the pilot")
+    harness.run_for(2 * TIMEOUTS.node_timeout_s)
+    assert explain_task(harness.dispatcher, 1).explanation.startswith("running on n0, ")

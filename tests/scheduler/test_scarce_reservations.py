@@ -402,3 +402,24 @@ def test_request_moves_no_minimum_onto_the_nodes_of_any_later_reservation(earlie
     cluster.advance_time(2001)
     assert get_status(cluster, 2, gpus=1) == "granted"
     assert cluster.get_run(request_id).status == "refused"
+
+
+def test_each_held_node_is_in_use_in_one_reservation():
+    cluster = create_cluster(6, 2)
+    create_reservation(cluster, "plain", 4, gpus=0)
+    create_reservation(cluster, "gpu", 2, gpus=1)
+
+    def get_used_counts():
+        return {each.name: each.used_node_count for each in cluster.view.list_reservations()}
+
+    cluster.request_urgent(2, start_after_s=2000, deadline_s=3000)
+    assert get_used_counts() == {"plain": 0, "gpu": 0}
+    assert (get_status(cluster, 1, gpus=1), get_status(cluster, 2, gpus=0)) == ("granted", "granted")
+    assert get_used_counts() == {"plain": 2, "gpu": 1}
+
+
+def test_rejection_names_the_reservations_that_have_raised_the_quota():
+    cluster, principal = create_cluster(4, 0), Principal("user", "urgent", urgent_node_quota=1)
+    create_reservation(cluster, "beamtime", 2, gpus=0)
+    with pytest.raises(ForbiddenError, match="exceed the 2 reserved nodes and urgent_node_quota=1"):
+        extend_run(cluster, cluster.request_urgent(3), 200, principal=principal)

@@ -273,6 +273,7 @@ def test_log_of_a_lost_rank_that_wrote_nothing_is_empty(cluster, monkeypatch):
     cluster.scheduler.cancel_run(run, cluster.now_s)
     cluster.run_for(TIMEOUTS.node_timeout_s + 1)
     assert cluster.get_states(run_id) == ("cancelled", ["lost"])
+    assert cluster.get_run(run_id).lost_node_count == 1
     monkeypatch.setattr(run_logs, "require_mounted_directory", lambda _: None)
     log_file = run_logs._locate_log(SimpleNamespace(scheduler=cluster.scheduler), run, 0, None)
     assert log_file.read_chunk(cluster.scheduler.ledger.config, 0, 100) == b""

@@ -223,6 +223,10 @@ async def explain_task(dispatcher: Dispatcher, task_id: int) -> TaskDetail:
         explanation = explain_wait(dispatcher, status.entry, task_id)
     elif task.state == "running" and not status.is_staged:
         explanation = f"{'being cancelled' if status.is_cancel_requested else 'running'} on {task.node}"
+        if (session := dispatcher.granted_sessions.get(task.node or "")) is None:
+            explanation += ", which the pilot has lost or is giving up"
+        elif dispatcher.is_silent(session):
+            explanation += ", whose agent does not answer the pilot"
     elif task.state == "cancelled":
         explanation = task.reason or _explain_cancellation(status)
     else:

@@ -248,6 +248,7 @@ class Run(Struct, kw_only=True):
     start_time: float | None
     end_time: float | None  # While it runs: the end of the walltime.
     ranks: list[Rank]  # Empty in lists.
+    lost_node_count: int = 0  # Of its ranks, those in the state "lost".
     ranks_per_node: int = 1
     is_once: bool = False
     restart_count: int = 0

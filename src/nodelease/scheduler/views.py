@@ -16,7 +16,7 @@ from nodelease.scheduler.event_time import EventClock
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.dependencies import count_element_states, explain_block
 from nodelease.scheduler.owners.incarnations import list_live_hosts
-from nodelease.scheduler.owners.limits import count_urgent_available_nodes, count_urgent_nodes
+from nodelease.scheduler.owners.limits import count_urgent_available_nodes, count_used_nodes
 from nodelease.scheduler.owners.planned_starts import explain_wait, get_planned_start
 from nodelease.scheduler.owners.run_history import truncate_argv
 from nodelease.scheduler.ownership.states import Owned
@@ -241,6 +241,7 @@ class LedgerView:
             start_time=self._convert_optional_time(record.start_time_s),
             end_time=self._convert_optional_time(record.end_time_s),
             ranks=list(itertools.starmap(resources.Rank, ranks)) if with_ranks else [],
+            lost_node_count=record.rank_states.count("lost"),
             ranks_per_node=spec.ranks_per_node,
             is_once=spec.is_once,
             restart_count=record.restart_count,
@@ -298,7 +299,7 @@ class LedgerView:
             user=spec.user,
             state="active" if is_active else "pending",
             node_count=spec.nodes,
-            used_node_count=min(spec.nodes, count_urgent_nodes(self._ledger, spec.user)) if is_active else 0,
+            used_node_count=count_used_nodes(self._ledger, record),
             start_time=self._convert_time(record.start_time_s),
             end_time=self._convert_time(record.end_time_s),
             labels=spec.labels,

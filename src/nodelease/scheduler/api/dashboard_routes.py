@@ -147,8 +147,10 @@ class DashboardRoutes:
                     method, url, data=body, headers=headers, allow_redirects=False
                 ) as answer:
                     content = await answer.read()
-            except (aiohttp.ClientError, TimeoutError):
+            except (aiohttp.ClientError, TimeoutError) as error:
                 server = "leader" if str(url).startswith(origin) else "pilot's process"
+                if isinstance(error, TimeoutError) and server != "leader" and url.path.endswith("/logs"):
+                    server = "task's node, or the pilot's process"  # The pilot waits longer for the node.
                 raise UnavailableError(f"the {server} at {url.authority} does not answer") from None
             if answer.status != web.HTTPTemporaryRedirect.status_code:
                 return answer.status, answer.content_type, content

@@ -1,5 +1,6 @@
 """What one user may hold, and the checks that a change of a running owner breaks no booking."""
 
+import itertools
 import math
 from collections import Counter
 from collections.abc import Iterator
@@ -7,7 +8,7 @@ from typing import NamedTuple
 
 from nodelease.protocol.errors import ConflictError, ForbiddenError, InvalidInputError, RefusedError
 from nodelease.protocol.resources import JobSpec, PilotSpec, Principal, RunSpec, UrgentSpec
-from nodelease.scheduler.batch_pool.demand import count_obtainable_nodes
+from nodelease.scheduler.batch_pool.demand import count_obtainable_nodes, get_node_kind
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.planning.admission import UrgentSchedule
@@ -16,6 +17,7 @@ from nodelease.scheduler.planning.demands import ANY_NODE, Demand, count_firm_no
 from nodelease.scheduler.planning.plan import create_schedule
 from nodelease.scheduler.planning.pools import Pool
 from nodelease.scheduler.planning.results import Scope
+from nodelease.scheduler.records import ReservationRecord
 
 ACTIVE_STATES = ("queued", "starting", "running")
 
@@ -106,8 +108,22 @@ def _count_request_nodes(run: Run) -> int:
     return len(run.nodes) if is_running else run.record.spec.nodes
 
 
-def count_urgent_nodes(ledger: Ledger, user: str) -> int:
-    return sum(map(_count_request_nodes, _list_open_requests(ledger, user)))
+def count_used_nodes(ledger: Ledger, reservation: ReservationRecord) -> int:
+    """Each node of its user's granted requests counts for the most specific reservation that has room."""
+    runs = [run for run in _list_open_requests(ledger, reservation.spec.user) if run.record.nodes]
+    kinds = [get_node_kind(node) for run in runs for node in run.nodes.values()]
+    script_count = sum(len(run.record.nodes) for run in runs if run.transfer)  # Those have left the pool.
+    records = [r for r in ledger.reservations.values() if r.spec.user == reservation.spec.user]
+    for record in sorted(records, key=lambda r: (-r.spec.gpus, -r.spec.memory_mb, -len(r.spec.labels))):
+        if record.start_time_s <= ledger.now_s:
+            matches = map(create_constraints(record.spec).matches_kind, kinds)
+            indices = set(itertools.islice(itertools.compress(itertools.count(), matches), record.spec.nodes))
+            count = min(record.spec.nodes, len(indices) + script_count)
+            if record is reservation:
+                return count
+            kinds = [kind for index, kind in enumerate(kinds) if index not in indices]
+            script_count -= count - len(indices)
+    return 0
 
 
 def _compute_restart_duration(ledger: Ledger, spec: UrgentSpec, walltime_s: float) -> float:
@@ -234,13 +250,16 @@ def _check_urgent_quota(
 ) -> None:
     """An extension has a `node_count` of 0. A resize adds only `added_count` of its `node_count`."""
     added_count = added_count or node_count
-    if held_count + added_count > _raise_quota(ledger, user, quota, time_s):
+    if held_count + added_count > (limit := _raise_quota(ledger, user, quota, time_s)):
+        limit_text = (
+            "$urgent_node_quota" if limit == quota else f"the {limit} reserved nodes and $urgent_node_quota"
+        )
         added = (
             "$nodes and " if added_count == node_count else f"the {added_count} nodes that $nodes adds and "
         )
         raise ForbiddenError(
             f"{added if node_count else ''}the {held_count} nodes of open requests exceed "
-            f"$urgent_node_quota of user {user!r}; ask for a token with a larger one",
+            f"{limit_text} of user {user!r}; ask for a token with a larger one",
             **({"nodes": node_count} if node_count else {}),
             urgent_node_quota=quota,
         )

@@ -135,7 +135,9 @@ function selectNode(index) {
 function findIndex({ offsetX, offsetY }) {
   const { firstIndex, endIndex, cellPx, columnCount } = layout;
   const column = Math.floor(offsetX / cellPx);
-  const index = firstIndex + Math.floor(offsetY / cellPx) * columnCount + column;
+  // A touch is rounded to whole pixels, which can move it past the last row.
+  const row = Math.floor(Math.min(offsetY, canvas.clientHeight - 1) / cellPx);
+  const index = firstIndex + row * columnCount + column;
   return column < columnCount && index < endIndex ? index : -1;
 }
 

@@ -69,7 +69,7 @@ function createFigures({ status, pilots, principal }) {
     [
       "Available if urgent",
       status.urgent_available_node_count,
-      `headroom ${status.urgent_headroom_nodes}${bookedCount > 0 ? `; ${bookedCount} booked for later` : ""}`,
+      `for a short request, now; headroom ${status.urgent_headroom_nodes}${bookedCount > 0 ? `; ${bookedCount} booked for later` : ""}`,
     ],
     ["On loan", status.loaned_node_count],
     ["Quarantined", status.node_counts.quarantined],
@@ -137,7 +137,8 @@ function createReservationTable(reservations) {
   return createTable("reservations", reservations, {
     "Name": (reservation) => reservation.name,
     "User": (reservation) => reservation.user,
-    "State": (reservation) => createState(reservation.state),
+    "State": ({ state, missing_node_count: count }) =>
+      count > 0 ? createElement("span", { class: "error" }, `${state}, lacks ${count}`) : createState(state),
     "Nodes in use": (reservation) => `${reservation.used_node_count} of ${reservation.node_count}`,
     "Start": (reservation) => formatDueTime(reservation.start_time),
     "End": (reservation) => formatDueTime(reservation.end_time),

@@ -33,6 +33,7 @@ const LIST_MAX_AGE_MS = 10_000;
 const RUN_MAX_AGE_MS = 2000;
 const RETURNS_MAX_AGE_MS = 5000;
 const MAX_CELL_LENGTH = 160;
+const OPEN_RANK_STATES = ["starting", "running"];
 
 const createRunState = (run) => createState(run.is_interrupted ? "interrupted" : run.state);
 
@@ -75,7 +76,10 @@ export function createRequestTable(requests, rowCount) {
   const columns = {
     "Id": (request) => createLink(request.id, createPath("urgent", `${request.id}@${request.user}`)),
     "State": createRunState,
-    "Nodes": ifCreated((request) => `${request.secured_node_count} of ${request.requested_node_count}`),
+    "Nodes": ifCreated((request) => {
+      const counts = `${request.secured_node_count} of ${request.requested_node_count}`;
+      return request.lost_node_count > 0 ? `${counts}, ${request.lost_node_count} lost` : counts;
+    }),
     "User": (request) => request.user,
     "Submitted": (request) => formatTime(request.submit_time),
     "Started in": ifCreated(formatStartLatency),
@@ -226,9 +230,8 @@ function createVictimTable(request) {
 function renderReturns(path, request) {
   return renderResource(`${path}/returns`, RETURNS_MAX_AGE_MS, (returns) => {
     if (returns.length === 0) {
-      return createNote(
-        isRunOpen(request) ? "It still holds them." : "The recent events name no next owner.",
-      );
+      const holdsAll = isRunOpen(request) && request.ranks.every(({ state }) => OPEN_RANK_STATES.includes(state));
+      return createNote(holdsAll ? "It still holds them." : "The recent events name no next owner.");
     }
     return createTable("returns", returns, {
       "Next owner": (entry) => createOwnerLink(entry.owner),
