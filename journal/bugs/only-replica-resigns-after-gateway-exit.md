@@ -10,6 +10,7 @@
 leader stays, and the usual comparison still applies. `resign` now requires a successor, and the simulator calls the same method.
 
 The first version judged only once, and the leader stayed in one of 20 runs of `test_failed_gateway_is_replaced_and_costs_no_task`, probably because
-the followers' reports lag just after a cluster's start. It now asks the followers, and judges their answers for 3 s.
+the followers' reports lag just after a cluster's start. It now asks the followers, and judges their answers for 3 s. That test therefore
+waits until the followers have their agents, and then for the next term.
 
 **Test.** `test_loss_of_a_gateway_ends_the_term_only_for_a_successor` in `tests/scheduler/test_leadership.py`.

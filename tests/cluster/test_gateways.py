@@ -97,11 +97,13 @@ def test_failed_gateway_is_replaced_and_costs_no_task(start_cluster, start_workl
     workload = start_workload(cluster, task_duration_s=LONG_TASK_DURATION_S)
     workload.fill_cluster(2)
     for signal_number in SIGNALS:
+        for replica in (process for process in cluster.list_processes() if process.role == "scheduler"):
+            find_busiest_gateway(cluster, replica)  # The leader resigns only for a follower with its agents.
         leader, term = find_leader(cluster), workload.client.get_status().term
         fail_gateway(find_busiest_gateway(cluster, leader), signal_number)
         find_busiest_gateway(cluster, leader)
         if replica_count > 1:
-            assert workload.client.get_status().term > term
+            wait_until(lambda term=term: workload.client.get_status().term > term, TIMEOUT_S, "the next term")
             assert "so this replica resigns" in Path(leader.log_file).read_text()
     wait_until(
         lambda: workload.client.get_status().node_counts.get("owned") == NODE_COUNT, TIMEOUT_S, "nodes"
