@@ -60,7 +60,9 @@ def count_words():
 
 def test_executor_never_shuffles_on_the_disk_of_a_node(client):
     earlier_counts = count_words()  # A bag selects its shuffle when it is built.
+    earlier_executor = Executor("peers")
     with Executor("peers") as executor:
+        earlier_executor.shutdown()
         counts = count_words().compute(scheduler=executor, chunksize=1)
         assert sorted(counts) == sorted((f"word{index}", 20) for index in range(20))
         frame = dask.dataframe.from_pandas(FRAME, npartitions=4)

@@ -29,6 +29,9 @@ _DISK_SHUFFLE_NAMES = (b"\x0apartd.file", b"\x14maybe_buffered_partd")
 _MODE_KEY = "nodelease_started_write_mode"
 _ERROR_KEY = "nodelease_write_error"
 
+_shuffle_setting = contextlib.ExitStack()  # Dask's configuration is global, so all executors share it.
+_shuffle_users: set[contextlib.ExitStack] = set()
+
 
 class _TaskPickler(CallPickler):
     """Inspects each object of a batch of Dask's tasks, however deeply Dask has fused them."""
@@ -55,12 +58,20 @@ def get_hash_seed() -> str:
 
 
 def select_task_shuffle() -> contextlib.ExitStack:
-    """Make `tasks` the shuffle method until the result is closed, if Dask is imported and has none."""
+    """Make `tasks` the shuffle method until every result is closed, if Dask is imported and has none."""
     stack = contextlib.ExitStack()
     config = sys.modules.get("dask.config")
+    _shuffle_users.add(stack)
+    stack.callback(_release_task_shuffle, stack)
     if config is not None and config.get(_METHOD_KEY, None) is None:
-        stack.enter_context(config.set({_METHOD_KEY: "tasks"}))
+        _shuffle_setting.enter_context(config.set({_METHOD_KEY: "tasks"}))
     return stack
+
+
+def _release_task_shuffle(user: contextlib.ExitStack) -> None:
+    _shuffle_users.remove(user)
+    if not _shuffle_users:
+        _shuffle_setting.close()
 
 
 def pickle_call(call: tuple[Any, Any, Any]) -> bytes:
