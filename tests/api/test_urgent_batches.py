@@ -5,13 +5,21 @@ import json
 import signal
 
 import pytest
+from requests import Session
 
 from nodelease import AsyncClient, ForbiddenError, InvalidInputError
 from nodelease.client import async_transport
 from nodelease.client.config import load_client_config
 from nodelease.client.transport import get_address
-from nodelease.protocol.batches import BATCH_PATH, MAX_BATCH_BYTES, MAX_BATCH_COUNT
+from nodelease.protocol.batches import (
+    BATCH_CONTENT_TYPE,
+    BATCH_PATH,
+    MAX_BATCH_BYTES,
+    MAX_BATCH_COUNT,
+    URGENT_PATH,
+)
 from nodelease.protocol.clock import read_clock_s
+from tests.administration.support import get_http_addresses, send_request
 from tests.cluster.support import inject_fault
 from tests.cluster.test_gateways import find_leader
 
@@ -118,3 +126,36 @@ def test_invalid_batch_is_rejected_with_its_cause(cluster, body, expected_status
 
     response = asyncio.run(post())
     assert (response.status, expected_text in response.body.decode()) == (expected_status, True)
+
+
+def test_follower_relays_a_batch_and_an_ordered_call(cluster):
+    leader, follower, _ = get_http_addresses(cluster)
+    body = {
+        "id": "relayed",
+        "nodes": NODE_COUNT + 1,
+        "deadline_s": TIMEOUT_S,
+        "walltime_s": 5,
+        "command": {"argv": ["true"]},
+    }
+    _, line = send_request(cluster, follower, "POST", f"{BATCH_PATH}?relay_to={leader}", [body])
+    assert (line["status"], line["body"]["status"]) == (200, "refused")
+    config = load_client_config(cluster.client_config_path)
+    with Session() as session:
+        session.verify, session.trust_env = config.ca_file, False
+        response = session.post(
+            f"https://{follower}/v1/nodes/resume?call_id=resume&copy=0&relay_to={leader}",
+            json={"nodes": ["node0001"]},
+            headers={"Authorization": f"Bearer {config.token}"},
+            timeout=TIMEOUT_S,
+        )
+    assert (response.status_code, get_address(response.url)) == (200, follower) and response.history
+
+
+def test_openapi_document_describes_the_batch(cluster):
+    _, document = send_request(cluster, get_http_addresses(cluster)[0], "GET", "/v1/openapi.json")
+    single, batch = (document["paths"][path]["post"] for path in (URGENT_PATH, BATCH_PATH))
+    schemas = [each["requestBody"]["content"]["application/json"]["schema"] for each in (single, batch)]
+    assert (
+        schemas[1] == {"type": "array", "items": schemas[0]} and batch["parameters"] == single["parameters"]
+    )
+    assert list(batch["responses"]["200"]["content"]) == [BATCH_CONTENT_TYPE]

@@ -46,6 +46,8 @@ class Endpoint(web.AbstractRouteDef):
     `serve` answers a request whose token has `role`, or any without one. The default context is the request.
     """
 
+    content_type = "application/json"  # Of a result that is not `bytes`.
+
     def __init__(
         self,
         method: str,
@@ -57,6 +59,7 @@ class Endpoint(web.AbstractRouteDef):
     ) -> None:
         self.method, self.path, self.role, self.function = method, path, role, function
         self.name, self.max_body_bytes = f"{method} {path}", max_body_bytes
+        self.description = inspect.getdoc(function) or ""
         self._serve = serve or Endpoint.call_function
         self.types = get_type_hints(function, include_extras=True)
         self.decoded_body_type: Any = self.types.get("body")  # A route may set a subclass of it.

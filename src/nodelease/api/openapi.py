@@ -53,10 +53,14 @@ def _build_operation(endpoint: Endpoint, schemas: dict[str, Any], error_schema: 
             is_required = parameter.default is inspect.Parameter.empty
             parameters.append({"name": name, "in": "query", "required": is_required, "schema": schema})
     is_binary = endpoint.types["return"] is bytes
-    content = {"application/octet-stream": {}} if is_binary else _build_json_content(schemas["return"])
+    content = (
+        {"application/octet-stream": {}}
+        if is_binary
+        else {endpoint.content_type: {"schema": schemas["return"]}}
+    )
     role_text = f"Role: `{endpoint.role}`." if endpoint.role else ""
     operation: dict[str, Any] = {
-        "description": f"{inspect.getdoc(endpoint.function) or ''} {role_text}".strip(),
+        "description": f"{endpoint.description} {role_text}".strip(),
         "parameters": parameters,
         "responses": {
             "200": {"description": "The result.", "content": content},

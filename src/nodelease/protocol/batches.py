@@ -4,7 +4,7 @@ The call's body is a JSON array of the bodies of `URGENT_PATH`, and its query ap
 has one line for each request, as soon as that is answered.
 """
 
-from msgspec import Raw, Struct
+from msgspec import Raw, Struct, field
 
 URGENT_PATH = "/v1/urgent"
 BATCH_PATH = "/v1/urgent/batch"
@@ -18,5 +18,5 @@ class BatchAnswer(Struct, omit_defaults=True):
 
     index: int
     status: int
-    body: Raw = Raw(b"null")
+    body: Raw = field(default_factory=lambda: Raw(b"null"))  # A JSON schema cannot state this default.
     location: str | None = None

@@ -5,7 +5,6 @@ It runs in an API process, or on a small site in the replica. Either way it reac
 
 import asyncio
 import contextlib
-import functools
 import itertools
 import math
 import os
@@ -32,14 +31,14 @@ from nodelease.api.endpoints import (
 )
 from nodelease.api.server import create_api_context, create_runner
 from nodelease.config import SiteConfig
-from nodelease.protocol.batches import BATCH_PATH, URGENT_PATH
+from nodelease.protocol.batches import URGENT_PATH
 from nodelease.protocol.clock import read_clock_s
 from nodelease.protocol.errors import UnauthenticatedError, UnavailableError
 from nodelease.protocol.resources import ClockReading, LeaderAddress, UrgentSpec
 from nodelease.scheduler.api import routes
 from nodelease.scheduler.api.admission import AdmissionQueue, LightCallAdmission
 from nodelease.scheduler.api.backend import Answer, ApiCall, Backend, LeaderStatus, Target
-from nodelease.scheduler.api.batch_route import serve_batch
+from nodelease.scheduler.api.batch_route import BatchEndpoint
 from nodelease.scheduler.api.dashboard_routes import DashboardRoutes
 from nodelease.scheduler.api.forwarding import SourceSigner
 from nodelease.scheduler.api.leader_relay import LeaderRelay
@@ -93,6 +92,7 @@ class Frontend:
             DashboardRoutes(config, backend, authenticator, signer),
             LeaderRelay(config, name, backend, signer),
         )
+        self._relay = relay
         for component in (authenticator, dashboard, relay):
             RELOADER.subscribe(component.apply_config)
         stack.push_async_callback(dashboard.close)
@@ -116,7 +116,7 @@ class Frontend:
         [urgent_endpoint] = (endpoint for endpoint in endpoints if endpoint.name == _URGENT_ROUTE)
         return [
             *endpoints,
-            web.post(BATCH_PATH, functools.partial(serve_batch, urgent_endpoint, self._send_call)),
+            BatchEndpoint(urgent_endpoint, self._send_call, lambda: self._relay),
             Endpoint("GET", "/v1/clock", "viewer", self._read_clock),
             Endpoint("GET", "/v1/leader", "viewer", self._find_leader),
             web.route("*", "/v1/pilots/{name}/tasks{tail:.*}", self._redirect_to_pilot),

@@ -44,16 +44,24 @@ class LeaderRelay:
 
     @web.middleware
     async def relay_call(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        """Only the configured address of the present leader is ever dialled."""
-        address = request.query.get("relay_to", "")
         try:
             return await handler(request)
         except web.HTTPTemporaryRedirect:
-            if address not in self._other_addresses or not await self._backend.start_relay(address):
+            if not await self.start_relay(request):
                 raise
         body = await receive_body(request) if request.body_exists else b""
+        return await self.forward_call(request, request.raw_path, body)
+
+    async def start_relay(self, request: web.Request) -> bool:
+        """Return whether `relay_to` is the configured address of the present leader. No other is dialled."""
+        address = request.query.get("relay_to", "")
+        return address in self._other_addresses and await self._backend.start_relay(address)
+
+    async def forward_call(self, request: web.Request, target: str, body: bytes) -> web.Response:
+        """Call `start_relay` first. `target` is the encoded path and query."""
+        address = request.query["relay_to"]
         async with asyncio.TaskGroup() as group:
-            exchange = group.create_task(self._forward_request(request, address, body))
+            exchange = group.create_task(self._forward_request(request, address, target, body))
             change = group.create_task(self._backend.find_leader(address, RELAY_TIMEOUT_S))
             await asyncio.wait([exchange, change], return_when=asyncio.FIRST_COMPLETED)
             change.cancel()
@@ -62,14 +70,20 @@ class LeaderRelay:
             raise UnavailableError(f"the leader at {address} does not answer {self._name} either")
         return response
 
-    async def _forward_request(self, request: web.Request, address: str, body: bytes) -> web.Response | None:
-        url = URL(f"https://{address}{request.raw_path}", encoded=True).without_query_params("relay_to")
+    async def _forward_request(
+        self, request: web.Request, address: str, target: str, body: bytes
+    ) -> web.Response | None:
+        url = URL(f"https://{address}{target}", encoded=True).without_query_params("relay_to")
         headers = self._signer.create_headers(request)
         try:
             async with self._session.request(
                 request.method, url, data=body or None, headers=headers, allow_redirects=False
             ) as answer:
                 headers = {name: answer.headers[name] for name in _RESPONSE_HEADERS if name in answer.headers}
+                location = URL(headers.get(hdrs.LOCATION, ""), encoded=True)
+                if location.is_absolute() and location.origin() == url.origin():  # It adds the term.
+                    own_location = request.url.with_query(location.query).update_query(relay_to=address)
+                    headers[hdrs.LOCATION] = str(own_location)
                 return web.Response(body=await answer.read(), status=answer.status, headers=headers)
         except (aiohttp.ClientError, TimeoutError):
             return None
