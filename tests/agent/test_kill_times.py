@@ -157,3 +157,10 @@ def test_delay_of_a_revoke_shortens_the_notice_and_not_the_handoff(arrival_s, is
         driver.apply_event(5.0)
         driver.apply_event(TIMER)
     assert driver.select_effects(CloseContainment)
+
+
+@pytest.mark.parametrize(("signal_number", "expected_count"), [(signal.SIGUSR1, 0), (signal.SIGTERM, 1)])
+def test_second_revoke_signals_a_command_only_with_another_signal(signal_number, expected_count):
+    first = replace(LONG_REVOKE, signal_number=signal.SIGUSR1)
+    driver = Driver([RANK_GRANT, first, replace(first, epoch=first.epoch + 1, signal_number=signal_number)])
+    assert len(driver.select_effects(SignalProcesses)) == expected_count

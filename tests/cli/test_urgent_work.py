@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -135,3 +136,16 @@ def test_wait_with_until_success_tells_the_outcome(client, run_json, command, ex
             run_json("pilot", "start", command, walltime, *options, exit_code=exit_code)["state"] == "ended"
         )
         assert client.get_task_summary(command).counts["succeeded"] == (0 if exit_code else 2 * start_count)
+
+
+def test_concurrent_starts_are_granted_under_their_own_ids(client):
+    def start_pilot(request_id):
+        return client.start_urgent_pilot("twice", 1, deadline_s=TIMEOUT_S, grace_s=0, id=request_id)
+
+    with ThreadPoolExecutor() as executor:
+        first, second = executor.map(start_pilot, ("twice-a", "twice-b"))
+    assert [(each.id, each.status) for each in (first, second)] == [
+        ("twice-a", "granted"),
+        ("twice-b", "granted"),
+    ]
+    assert first.nodes == second.nodes

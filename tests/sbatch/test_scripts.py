@@ -121,8 +121,11 @@ srun -n 3 {program} > uneven
 
 
 @pytest.mark.release
-@pytest.mark.parametrize(("prefix", "expected_lines"), [("", ["task", "task"]), ("B:", ["script"])])
-def test_signal_reaches_either_the_steps_or_the_script(client, prefix, expected_lines):
+@pytest.mark.parametrize(
+    ("prefix", "expected_state", "expected_lines"),
+    [("", "interrupted", ["task", "task"]), ("B:", "succeeded", ["script"])],
+)
+def test_signal_reaches_either_the_steps_or_the_script(client, prefix, expected_state, expected_lines):
     text = f"""#!/bin/bash
 #SBATCH -N 2 --signal={prefix}USR1@590
 trap 'echo script; touch signalled' USR1
@@ -130,7 +133,7 @@ srun bash -c 'trap "echo task; exit" USR1; until [ -e signalled ]; do sleep 0.1;
 wait; wait
 """
     job, log = run_script(client, text, walltime_s=600)
-    assert (job.state, log.split()) == ("succeeded", expected_lines)
+    assert (job.state, log.split()) == (expected_state, expected_lines)
 
 
 def test_script_is_read_at_its_submission(client):

@@ -73,7 +73,17 @@ def test_loss_of_released_node_is_no_failure_and_restart_omits_it(cluster):
     assert list_rank_states(cluster, request_id) == ["running"] * 3
 
 
-def test_release_of_every_open_rank_cancels_the_request(cluster):
+@pytest.mark.parametrize(("exit_code", "expected_state"), [(0, "succeeded"), (7, "failed")])
+def test_ended_ranks_decide_the_result_after_release_of_the_last_open_one(cluster, exit_code, expected_state):
+    request_id = cluster.request_urgent(2)
+    first_name, last_name = cluster.get_run(request_id).nodes
+    cluster.agents[first_name].exit_code = exit_code
+    cluster.send_report(first_name)
+    release_nodes(cluster, request_id, [last_name])
+    assert cluster.get_run(request_id).state == expected_state
+
+
+def test_release_of_every_rank_cancels_the_request(cluster):
     request_id = cluster.request_urgent(2)
     release_nodes(cluster, request_id, cluster.get_run(request_id).nodes)
     assert cluster.get_run(request_id).state == "cancelled"

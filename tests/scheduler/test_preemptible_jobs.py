@@ -180,3 +180,33 @@ def test_shrunk_pilot_only_borrows_the_nodes_that_a_preempted_job_needs(spare_co
     cluster.finish_run(request_id)
     cluster.advance_time(cluster.config.policy.max_loan_s)
     assert cluster.get_run(job_id).state == "running"
+
+
+def test_optional_nodes_preempt_no_job():
+    cluster = Cluster(6)
+    submit_preemptible_job(cluster, 4)
+    request_id = cluster.request_urgent(3, min_nodes=1)
+    assert (list_preempted_jobs(cluster, request_id), len(cluster.get_run(request_id).nodes)) == ([], 2)
+
+
+def test_job_that_the_minimum_needs_also_supplies_the_optional_nodes():
+    cluster = Cluster(4)
+    job_id = submit_preemptible_job(cluster, 4)
+    request_id = cluster.request_urgent(3, min_nodes=1)
+    assert (list_preempted_jobs(cluster, request_id), len(cluster.get_run(request_id).nodes)) == ([job_id], 3)
+
+
+def test_cancellation_shortens_the_notice_of_a_preemption():
+    cluster = Cluster(1)
+    job_id = submit_preemptible_job(cluster, 1, notice_s=20, signal_number=signal.SIGUSR1)
+    agent = cluster.agents["n00"]
+    agent.has_unkillable_process = True
+    request_id = cluster.request_urgent(1, grace_s=25)
+    cluster.scheduler.cancel_run(cluster.scheduler.get_run("job", job_id), cluster.now_s)
+    cluster.advance_time(0.1)
+    assert [each.signal_number for each in agent.revocations[-2:]] == [signal.SIGUSR1, signal.SIGTERM]
+    assert agent.revocations[-1].kill_at_s <= cluster.now_s + 2
+    agent.has_unkillable_process = False
+    cluster.send_report("n00")
+    cluster.advance_time(1)
+    assert (cluster.get_run(job_id).state, cluster.get_run(request_id).status) == ("cancelled", "granted")

@@ -548,6 +548,28 @@ def test_cancellation_kills_a_command_that_was_declared_lost(cluster, kind, has_
     assert "n01" in cluster.start_run("urgent", 5)[1]
 
 
+def test_release_of_its_node_kills_a_lost_command(cluster):
+    run = cluster.scheduler.get_run("urgent", lose_rank(cluster, "urgent", "n01"))
+    cluster.scheduler.release_nodes(run, ["n01"], cluster.now_s)
+    cluster.run_for(1)
+    assert cluster.agents["n01"].revocations[-1].kill_at_s <= cluster.now_s + 2
+
+
+def test_cancellation_of_an_array_kills_the_lost_command_of_its_job(cluster):
+    array_id = cluster.submit_job(1, 3600, array="1")
+    cluster.run_for(1)
+    [name] = cluster.get_run(f"{array_id}_1").nodes
+    agent = cluster.agents[name]
+    agent.is_muted = True
+    cluster.run_for(TIMEOUTS.node_lease_s + 1)
+    assert cluster.get_states(f"{array_id}_1") == ("failed", ["lost"])
+    agent.is_muted, agent.has_unkillable_process = False, True
+    cluster.connect_agent(name)
+    cluster.scheduler.cancel_run(cluster.scheduler.get_run("job", array_id), cluster.now_s)
+    cluster.run_for(1)
+    assert agent.revocations[-1].kill_at_s <= cluster.now_s + 2
+
+
 def test_cancellation_spares_the_lost_command_of_a_later_run(cluster):
     first_id = lose_rank(cluster, "job", "n01")
     cluster.report_fields("n01", has_unkillable_process=False)

@@ -209,10 +209,11 @@ def test_resize_that_only_replaces_nodes_has_the_priority_limit(cluster):
         cluster.resize_urgent("scan", 2, principal=principal, priority=5000)
 
 
-def test_start_that_waits_is_shared_only_with_the_same_minimum(cluster):
+def test_start_that_waits_does_not_answer_for_another_id(cluster):
     cluster.request_urgent(10)
     request_id = cluster.start_urgent("scan", 4, min_nodes=1)
-    assert cluster.start_urgent("scan", 4, min_nodes=1) == request_id
+    assert cluster.start_urgent("scan", 4, min_nodes=1, id="u-second") == "u-second"
+    assert [cluster.get_run(each).state for each in (request_id, "u-second")] == ["starting", "refused"]
     with pytest.raises(ConflictError, match="other parameters"):
         cluster.start_urgent("scan", 4)
 

@@ -342,8 +342,9 @@ class Ownership:
         return [(attempt_id, time_s) for attempt_id, time_s in times_s if time_s < math.inf]
 
     def apply_revoke_signal(self, revoke: Revoke) -> None:
-        """A pilot's tasks get one signal. A run's command gets that of a Revoke also after its notice."""
-        is_first_for_run = not self.grant.queue_id and self.revoke_signal_at_s == math.inf
+        """A pilot's tasks get one signal. A run's command gets that of a Revoke also after another signal."""
+        is_new_signal = self.revoke_signal_at_s == math.inf or revoke.signal_number != self.signal_number
+        is_first_for_run = not self.grant.queue_id and is_new_signal
         if revoke.signal_at_s < min(revoke.kill_at_s, math.inf if is_first_for_run else self.signal_at_s):
             self.revoke_signal_at_s, self.signal_number = revoke.signal_at_s, revoke.signal_number
             if is_first_for_run:

@@ -18,6 +18,10 @@ OutcomeKind = Literal["exited", "reclaimed", "cancelled", "timed_out", "lost"]
 
 UNCOLLECTED_OUTPUT_ERROR = "the attempt was killed before its node had collected its output"
 
+SCRIPT_VARIABLE = "NODELEASE_SCRIPT"  # Its value is a packed `ScriptLaunch`.
+# A script's runner ends by this signal instead of exit code 0 if it has passed a warning on to a step.
+WARNED_STEPS_SIGNAL = 64  # SIGRTMAX on Linux.
+
 
 class Authority(Part, frozen=True):
     """Checked by the agent in the same step as the action that it guards."""

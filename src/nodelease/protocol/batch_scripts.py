@@ -15,13 +15,13 @@ import msgspec
 from msgspec import Struct
 
 from nodelease.protocol import slurm_options, srun_options
+from nodelease.protocol.attempts import SCRIPT_VARIABLE
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.inheritance import LIMITS_VARIABLE, find_variables, pack_variables, unpack_variables
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import MAX_NODE_COUNT
 from nodelease.protocol.slurm_options import Options, match_value, parse_count
 
-SCRIPT_VARIABLE = "NODELEASE_SCRIPT"  # Its value is a packed `ScriptLaunch`.
 MAX_SCRIPT_BYTES = 2**20
 MAX_PACKED_BYTES = 120_000  # Linux takes no variable above 128 KiB.
 MAX_DIRECTIVE_BYTES = 2**14  # Of all #SBATCH lines. A leader parses those of an HTTP call.

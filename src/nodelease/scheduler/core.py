@@ -329,10 +329,13 @@ class Scheduler:
         if isinstance(body, UrgentResize):
             self.get_pilot(body.name)
         run = urgent_pilots.create_request(ledger, body, user, clock_id)
-        if same := run_history.find_duplicate(ledger, run) or urgent_pilots.find_same_start(
-            ledger, body, user
-        ):
-            return same
+        if duplicate := run_history.find_duplicate(ledger, run):
+            return duplicate
+        if other := urgent_pilots.find_same_start(ledger, body, user):  # The caller has waited for it.
+            run.record.account = other.record.account
+            submissions.add_run(ledger, run)
+            run_ends.end_run(ledger, run, "refused", f"the equal start {other.owner} has no answer yet")
+            return run
         spec = urgent_pilots.create_request_spec(ledger, body)
         if added_count := urgent_pilots.count_added_nodes(ledger, body):
             self._check_urgent_limits(run, spec, principal, added_count)
@@ -429,7 +432,7 @@ class Scheduler:
 
     def cancel_run(self, run: Run, now_s: float) -> None:
         ledger = self._set_time(now_s)
-        run_ends.kill_lost_ranks(ledger, run)
+        run_ends.kill_fenced_ranks(ledger, run)
         run_ends.end_log_wait(ledger, run)
         if run.owner in ledger.open_runs and run.transfer and run.transfer.nodes:
             run.transfer.is_cancelled = True  # It ends when the bridge has ended its job.
@@ -444,9 +447,10 @@ class Scheduler:
         """Give back those of the nodes `names` that the granted request still has."""
         ledger = self._set_time(now_s)
         released_nodes = run_ends.find_released_nodes(ledger, run, names)
+        run_ends.kill_lost_ranks(ledger, run, names)
         if run.pilot:
             urgent_pilots.release_nodes(ledger, run, run.pilot, released_nodes)
-        elif run.ranks and run.ranks.keys() <= set(names):
+        elif run_ends.is_complete_release(run, names):
             self.cancel_run(run, now_s)
         elif released_nodes:
             run_ends.release_ranks(ledger, run, released_nodes)

@@ -27,7 +27,7 @@ from nodelease.agent.supervisor.pipes import OutputPipes
 from nodelease.agent.supervisor.shared_state import SharedState
 from nodelease.agent.supervisor.workers import Worker, WorkerCache
 from nodelease.launch.leftovers import LeftoverWait, Orphan, is_exiting, is_killed
-from nodelease.protocol.attempts import AttemptId, OutcomeKind
+from nodelease.protocol.attempts import SCRIPT_VARIABLE, WARNED_STEPS_SIGNAL, AttemptId, OutcomeKind
 from nodelease.protocol.clock import read_clock_s
 
 _WAIT_OPTIONS = os.WNOHANG | os.WUNTRACED
@@ -238,6 +238,11 @@ class Reaper:
                 self.workers.discard_worker(pid)
                 continue
             attempt.exit_code = os.waitstatus_to_exitcode(status)
+            if (
+                attempt.exit_code == -WARNED_STEPS_SIGNAL
+                and SCRIPT_VARIABLE in attempt.start.command.environment
+            ):
+                attempt.exit_code, attempt.is_interrupted = 0, True
             if attempt.start.command.worker_request is None:
                 attempt.usage.add_main_process(usage)
             if not attempt.kill_kind and not attempt.start.is_step_server:

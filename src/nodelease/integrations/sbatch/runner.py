@@ -20,7 +20,8 @@ from nodelease.integrations.sbatch.environment import (
     read_node_names,
     restore_locale,
 )
-from nodelease.protocol.batch_scripts import SCRIPT_VARIABLE, ScriptLaunch, unpack_launch
+from nodelease.protocol.attempts import SCRIPT_VARIABLE, WARNED_STEPS_SIGNAL
+from nodelease.protocol.batch_scripts import ScriptLaunch, unpack_launch
 from nodelease.protocol.slurm_options import distribute_tasks
 
 _PROGRAM_DIRECTORY = str(Path(__file__).with_name("bin"))
@@ -118,11 +119,15 @@ def _supervise_script(argv: list[str], directory: Path, step_signal_number: int)
     signal_numbers = {step_signal_number, signal.SIGTERM, signal.SIGCHLD}
     signal.pthread_sigmask(signal.SIG_BLOCK, signal_numbers)
     script_pid = os.posix_spawn(argv[0], argv, os.environ, setsigmask=(), setsigdef=_PYTHON_IGNORED_SIGNALS)
+    has_warned_steps = False
     while not (status := os.waitpid(script_pid, os.WNOHANG))[0]:
         if (signal_number := signal.sigwait(signal_numbers)) != signal.SIGCHLD:
             pids = [entry.pid for entry in step_table.read_entries(directory)]
+            has_warned_steps |= bool(pids) and signal_number == step_signal_number
             for pid in pids if signal_number == step_signal_number else [script_pid, *pids]:
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(pid, signal_number)
     exit_code = os.waitstatus_to_exitcode(status[1])
+    if has_warned_steps and exit_code == 0:
+        signal.raise_signal(WARNED_STEPS_SIGNAL)
     return 128 - exit_code if exit_code < 0 else exit_code

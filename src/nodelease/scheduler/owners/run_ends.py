@@ -65,8 +65,15 @@ def find_released_nodes(ledger: Ledger, run: Run, names: list[str]) -> list[Node
     return [run.nodes[name] for name in dict.fromkeys(names) if name in run.nodes]
 
 
+def is_complete_release(run: Run, names: list[str]) -> bool:
+    """Return whether the release of `names` leaves no rank that could decide the result."""
+    record = run.record
+    kept_names = {name for index, name in enumerate(record.nodes) if index not in record.released_ranks}
+    return bool(run.ranks) and kept_names.issubset(names)
+
+
 def release_ranks(ledger: Ledger, run: Run, nodes: list[Node]) -> None:
-    """Kill the command on `nodes`, which are not all of its open ranks. The others go on."""
+    """Kill the command on `nodes`, which are not all of its ranks. The others decide the result."""
     record, indices = run.record, {run.ranks[node.name] for node in nodes if node.name in run.ranks}
     if record.spec.is_once and 0 in indices:
         raise ConflictError(
@@ -96,13 +103,28 @@ def preempt_job(ledger: Ledger, job: Run, request: Run, kill_time_s: float) -> N
         ledger.save(request.record)
 
 
-def kill_lost_ranks(ledger: Ledger, run: Run) -> None:
-    """End the commands that may still run on the nodes that `run` has lost, as soon as those are reached."""
-    kill_time_s = ledger.now_s + CANCEL_NOTICE_S
-    for name, epoch in run.record.lost_epochs.items():
+def kill_lost_ranks(ledger: Ledger, run: Run, names: Iterable[str]) -> None:
+    """End the commands that may still run on the lost ones of `names`, as soon as those are reached."""
+    for name in names:
         node = ledger.nodes.get(name)
-        if node and isinstance(node.state, Fenced) and node.state.epoch == epoch:
-            fence_nodes(ledger, [node], min(kill_time_s, node.state.kill_time_s))
+        if node and isinstance(node.state, Fenced) and node.state.epoch == run.record.lost_epochs.get(name):
+            fence_nodes(ledger, [node], min(ledger.now_s + CANCEL_NOTICE_S, node.state.kill_time_s))
+
+
+def kill_fenced_ranks(ledger: Ledger, run: Run) -> None:
+    """Cancel the ranks that are lost or in a longer notice. For an array, cancel those of its jobs."""
+    runs, record, kill_time_s = [run], run.record, ledger.now_s + CANCEL_NOTICE_S
+    if record.spec.array is not None:  # `run.elements` lacks the jobs that have failed.
+        runs = [
+            job
+            for job in ledger.runs.values()
+            if job.record.array_owner == run.owner and job.record.sequence > record.sequence
+        ]
+    for each in runs:
+        kill_lost_ranks(ledger, each, each.record.lost_epochs)
+        nodes = filter(None, map(ledger.nodes.get, each.stopping_ranks))
+        late_nodes = [n for n in nodes if isinstance(n.state, Fenced) and n.state.kill_time_s > kill_time_s]
+        fence_nodes(ledger, late_nodes, kill_time_s)
 
 
 def end_run(ledger: Ledger, run: Run, state: RunState, reason: str | None) -> None:

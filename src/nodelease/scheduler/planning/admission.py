@@ -373,13 +373,26 @@ class UrgentSchedule:
         """Book as many nodes as can be had by the deadline, and return whether those are more."""
         previous_count = low_count = self.get_node_count(self.bookings[demand])
         high_count = count = demand.node_count
-        while low_count < high_count:
-            if self._admit_request(demand, count):
-                low_count = count
-            else:
-                high_count = count - 1
-            count = (low_count + high_count + 1) // 2
+        spares_jobs = low_count < high_count and self._can_spare_jobs(self.bookings[demand])
+        with self.timeline.spare_jobs() if spares_jobs else contextlib.nullcontext():
+            while low_count < high_count:
+                if self._admit_request(demand, count):
+                    low_count = count
+                else:
+                    high_count = count - 1
+                count = (low_count + high_count + 1) // 2
         return low_count > previous_count
+
+    def _can_spare_jobs(self, booking: Booking) -> bool:
+        """Return whether there are preemptible jobs, and `booking` starts as early without their nodes."""
+        timeline = self.timeline
+        if not timeline.preemptible_counts:
+            return False
+        timeline.remove_booking(booking)
+        with timeline.spare_jobs():
+            other = self.find_booking(booking.demand, booking.node_count, booking.counts)
+        timeline.add_booking(booking)
+        return other is not None and other.start_time_s <= booking.start_time_s
 
     def _book_substitutes(self, demand: Demand) -> None:
         """Book one more node for each that is late, if the admitted requests have time to wait for it."""
