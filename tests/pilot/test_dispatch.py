@@ -1,3 +1,5 @@
+import math
+
 import pytest
 from msgspec.structs import replace
 
@@ -349,6 +351,16 @@ def test_node_before_a_maintenance_runs_only_tasks_that_end_in_time():
     harness.submit(create_task(3, 100, estimate_s=3.0))
     harness.run_for(18)
     assert (len(harness.starts), harness.queue.counts["succeeded"]) == (3, 3)
+
+
+def test_node_whose_maintenance_admits_no_task_does_not_meet_the_demand():
+    harness = Harness(node_count=1, slots=1)
+    harness.grant(lifetime_s=100)
+    harness.grants["n0"] = replace(harness.grants["n0"], has_maintenance=True)
+    harness.publish_allocation()
+    harness.submit(create_task(200, estimate_s=200))
+    harness.run_for(10)
+    assert (len(harness.starts), harness.pilot.core.negotiator.workload.get_node_demand(math.inf)) == (0, 2)
 
 
 def test_new_holder_starts_a_task_that_can_only_end_in_a_notice_period():

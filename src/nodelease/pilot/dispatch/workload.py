@@ -9,6 +9,7 @@ from nodelease.allocation.workload import NodeRelease, Progress, is_useful_size
 from nodelease.config import Timeouts
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.dispatch.placement import LAUNCH_OVERHEAD_S
+from nodelease.pilot.dispatch.session import Session
 from nodelease.pilot.dispatch.wait_reasons import explain_backlog
 from nodelease.pilot.queue.entries import Capacity, Shape
 from nodelease.pilot.queue.node_sizes import list_minimal_sizes
@@ -35,6 +36,7 @@ class TaskWorkload:
         self._refill_s = 0.0
         self._wait_reason = (-math.inf, "")  # With the time at which it was found.
         self._unfit_since_s: dict[str, float] = {}  # By node.
+        self._expiring_node_count = 0  # Of the idle nodes whose maintenance precedes each waiting task's end.
         self._full_node_count: int | None = None  # Counted once per renewal, because that reads every node.
         self._timeouts = timeouts
         self._unadopted_count = 0  # Of the nodes of an earlier incarnation that have not answered this one.
@@ -62,7 +64,9 @@ class TaskWorkload:
         if not self._negotiator.node_sizes and not has_fitting_task:
             waiting_node_count = oversized_count
         # Both sides subtract the held nodes from the demand, also those that `min_nodes` keeps unused.
-        demand = math.ceil(node_count) + (len(self._unfit_since_s) if node_count else 0)
+        demand = math.ceil(node_count) + (
+            len(self._unfit_since_s) + self._expiring_node_count if node_count else 0
+        )
         if waiting_node_count and self._full_node_count is not None:
             full_node_count = min(self._full_node_count, len(self._dispatcher.granted_sessions))
             return max(demand, full_node_count + math.ceil(waiting_node_count))
@@ -149,7 +153,7 @@ class TaskWorkload:
             each for each in dispatcher.capacities if not is_useful_size(each, required_sizes)
         }
         earlier_unfit_since_s, self._unfit_since_s = self._unfit_since_s, {}
-        self._full_node_count = self._count_full_nodes()
+        self._full_node_count, self._expiring_node_count = self._count_full_nodes(), 0
         is_adoption_progressing = self._is_adoption_progressing(now_s)
         for node, session in dispatcher.granted_sessions.items():
             if session.has_unknown_attempts and is_adoption_progressing:
@@ -165,7 +169,17 @@ class TaskWorkload:
                 self._unfit_since_s[node] = earlier_unfit_since_s.get(node, now_s)
                 if now_s - self._unfit_since_s[node] >= UNFIT_RELEASE_S:
                     releases.append(NodeRelease(node, "idle"))
+            elif session.grant and session.grant.has_maintenance:
+                self._expiring_node_count += self._is_too_short_for_backlog(session, now_s)
         return releases
+
+    def _is_too_short_for_backlog(self, session: Session, now_s: float) -> bool:
+        dispatcher = self._dispatcher
+        task_ids = [rank[2] for rank, _ in dispatcher.window.list_candidates()]
+        return bool(task_ids) and not any(
+            dispatcher.placement.ends_in_time(session, task_id, now_s, dispatcher.clock_offset_s)
+            for task_id in task_ids
+        )
 
     def get_progress(self) -> Progress:
         queue = self._queue
