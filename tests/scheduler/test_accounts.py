@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from nodelease.protocol.accounts import AccountSpec
-from nodelease.protocol.allocation import NodeLoss, Renew
+from nodelease.protocol.allocation import NodeLoss, Release, Renew
 from nodelease.protocol.errors import (
     ConflictError,
     ForbiddenError,
@@ -51,6 +51,25 @@ def report_killed_work(cluster, name, killed_slot_s, **fields):
     cluster.send_as_pilot(name, replace(renew, **fields))
 
 
+def list_epochs(cluster):
+    return {name: node.state.epoch for name, node in cluster.scheduler.get_pilot("a").nodes.items()}
+
+
+def report_losses(cluster, previous_epochs, slot_s):
+    """Each grant that has ended since `previous_epochs` has lost `slot_s`."""
+    losses = [NodeLoss(*each, slot_s) for each in previous_epochs.items() - list_epochs(cluster).items()]
+    assert losses
+    report_killed_work(cluster, "a", slot_s * len(losses), losses=losses)
+
+
+def get_credit_node_s(cluster):
+    return cluster.scheduler.get_pilot("a").record.meter.credited_node_s
+
+
+def lose_node(cluster, name):
+    cluster.send_as_pilot("a", Release({name: list_epochs(cluster)[name]}, "unreachable"))
+
+
 @pytest.mark.parametrize("has_failovers", [False, True])
 def test_urgent_time_has_the_factor_and_killed_work_is_credited_once(has_failovers):
     cluster = Cluster(4, urgent_charge_factor=3)
@@ -59,10 +78,11 @@ def test_urgent_time_has_the_factor_and_killed_work_is_credited_once(has_failove
     pilot = cluster.start_pilot("a", 4, account="tomo")
     assert pilot.record.spec.account is None  # A client of 0.5.0 would reject it.
     cluster.advance_time(100)
+    epochs = list_epochs(cluster)
     run_id = cluster.request_urgent(2, account="beam", walltime_s=500)
     for _ in range(5):
         cluster.advance_time(20)
-        report_killed_work(cluster, "a", 120.0)  # Each node has 2 slots.
+        report_losses(cluster, epochs, 60.0)  # Each node has 2 slots.
         if has_failovers:
             cluster.elect_leader()
     cluster.finish_run(run_id)
@@ -170,17 +190,17 @@ def test_outage_is_charged_to_an_allocation_that_is_ended_just_after_it(kind):
     assert get_used_node_s(cluster) == pytest.approx(1200, abs=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lost task's credit includes the outage")
 def test_credit_for_a_node_that_died_in_an_outage_leaves_the_charge_of_the_others():
     cluster = Cluster(2)
     set_account(cluster)
     cluster.start_pilot("a", 2, account="tomo")
     cluster.advance_time(100)
+    epochs = list_epochs(cluster)
     previous_time_s, cluster.now_s = cluster.now_s, cluster.now_s + 500
     cluster.agents["n01"] = ModelAgent("boot2")
     cluster.elect_leader(previous_time_s=previous_time_s)
     cluster.advance_time(2)
-    report_killed_work(cluster, "a", 2 * 600.0)
+    report_losses(cluster, epochs, 2 * 600.0)
     assert get_used_node_s(cluster) == pytest.approx(600, abs=10)
 
 
@@ -210,14 +230,16 @@ def test_tasks_that_the_pilots_own_tasks_preempt_are_charged():
     set_account(cluster)
     cluster.start_pilot("a", 1, account="tomo")
     cluster.advance_time(100)
+    cluster.request_urgent(1, walltime_s=100)
     for _ in range(2):
+        cluster.elect_leader()  # The next leader has only the totals.
         report_killed_work(cluster, "a", 200.0, preempted_slot_s=180.0)
         assert get_used_node_s(cluster) == pytest.approx(100 - 10, abs=1)
-        cluster.elect_leader()
 
 
+@pytest.mark.parametrize("has_failover", [False, True])
 @pytest.mark.parametrize(("is_resized", "expected_credit_node_s"), [(True, 0), (False, 100)])
-def test_tasks_that_a_resize_kills_are_charged(is_resized, expected_credit_node_s):
+def test_tasks_that_a_resize_kills_are_charged(is_resized, expected_credit_node_s, has_failover):
     cluster = Cluster(2, reclaim_grace_s=3)
     pilot = cluster.start_pilot("a", 2)
     cluster.advance_time(100)
@@ -227,6 +249,9 @@ def test_tasks_that_a_resize_kills_are_charged(is_resized, expected_credit_node_
     else:
         cluster.request_urgent(1, walltime_s=100)
     cluster.advance_time(10)
+    if has_failover:
+        cluster.elect_leader()
+        pilot = cluster.scheduler.get_pilot("a")
     [name] = epochs.keys() - pilot.nodes.keys()
     report_killed_work(cluster, "a", 200.0)
     for _ in range(2):  # A new process of the pilot repeats a loss.
@@ -236,6 +261,80 @@ def test_tasks_that_a_resize_kills_are_charged(is_resized, expected_credit_node_
     charge = list_charges(cluster)["pilot:a"]
     assert charge.credited_node_s == expected_credit_node_s
     assert charge.charged_node_s == pytest.approx(charge.node_s - expected_credit_node_s, abs=0.01)
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize(("action", "expected_node_s"), [("stop", 2 * 160), ("resize", 160 + 200)])
+def test_own_notice_is_charged_while_it_occupies_the_nodes(action, expected_node_s, has_failover):
+    cluster = Cluster(2, reclaim_grace_s=60)
+    set_account(cluster)
+    pilot = cluster.start_pilot("a", 2, account="tomo", notice_s=60)
+    cluster.advance_time(100)
+    for agent in cluster.agents.values():
+        agent.has_unkillable_process = True
+    if action == "stop":
+        cluster.scheduler.stop_pilot(pilot, cluster.now_s)
+    else:
+        cluster.scheduler.resize_pilot(pilot, PilotResize(nodes=1), cluster.now_s)
+    cluster.advance_time(30)
+    if has_failover:
+        cluster.elect_leader()
+    cluster.advance_time(70)
+    cluster.elect_leader()
+    assert get_used_node_s(cluster) == pytest.approx(expected_node_s, abs=3)
+
+
+def test_loss_that_precedes_its_fence_is_credited():
+    cluster = Cluster(2)
+    cluster.start_pilot("a", 2)
+    cluster.advance_time(100)
+    report_killed_work(cluster, "a", 80.0, losses=[NodeLoss("n01", list_epochs(cluster)["n01"], 80.0)])
+    lose_node(cluster, "n01")
+    report_killed_work(cluster, "a", 80.0)
+    assert get_credit_node_s(cluster) == pytest.approx(40)
+
+
+def test_credit_has_the_size_of_its_node():
+    cluster = Cluster(2)
+    node = cluster.scheduler.ledger.nodes["n01"]
+    node.description = replace(node.description, slots=10)
+    cluster.start_pilot("a", 2)
+    cluster.advance_time(100)
+    epochs = list_epochs(cluster)
+    lose_node(cluster, "n01")
+    report_losses(cluster, epochs, 10 * 40.0)
+    assert get_credit_node_s(cluster) == pytest.approx(40)
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_credit_does_not_exceed_the_charge_of_its_grant(has_failover):
+    cluster = Cluster(2)
+    cluster.request_urgent(1, walltime_s=1000)
+    cluster.start_pilot("a", 1, max_nodes=2)
+    cluster.demands["a"] = 2
+    report_killed_work(cluster, "a", 0.0)
+    first_epochs = list_epochs(cluster)
+    cluster.advance_time(1100)
+    if has_failover:
+        cluster.elect_leader()
+    epochs = list_epochs(cluster)
+    [name] = epochs.keys() - first_epochs.keys()
+    lose_node(cluster, name)
+    report_losses(cluster, epochs, 2 * 500.0)
+    assert get_credit_node_s(cluster) == pytest.approx(100, abs=5)
+
+
+def test_lost_urgent_node_is_credited_with_its_factor():
+    cluster = Cluster(2, urgent_charge_factor=3)
+    set_account(cluster)
+    cluster.demands["a"] = 2
+    spec = UrgentPilotSpec(id="u1", name="a", nodes=2, deadline_s=30, account="tomo")
+    cluster.scheduler.request_pilot_nodes(spec, Principal("user", "admin"), bytes(16), cluster.now_s)
+    cluster.advance_time(100)
+    epochs = list_epochs(cluster)
+    lose_node(cluster, "n01")
+    report_losses(cluster, epochs, 2 * 40.0)
+    assert get_used_node_s(cluster) == pytest.approx(3 * (200 - 40), abs=2)
 
 
 def test_grant_that_ends_during_an_outage_is_charged_until_its_end():
@@ -258,9 +357,11 @@ def test_period_that_a_restore_has_lost_is_not_charged():
     cluster.start_pilot("a", 1, account="tomo")
     cluster.submit_job(1, 10_000, account="tomo")
     cluster.advance_time(100)
+    epochs = list_epochs(cluster)
     backup_time_s, cluster.now_s = cluster.now_s, cluster.now_s + 1000
     cluster._terms = itertools.count(1 << GENERATION_SHIFT | 1)
     cluster.elect_leader(previous_time_s=backup_time_s)
+    report_losses(cluster, epochs, 2 * 1000.0)
     assert get_used_node_s(cluster) == pytest.approx(200, abs=2)
     cluster.elect_leader()
     assert get_used_node_s(cluster) == pytest.approx(200, abs=2)

@@ -131,8 +131,6 @@ class Pilot:
     opened_time_s: float = -math.inf
     seal: Seal | None = None  # Until its process has confirmed it.
     has_unknown_costs: bool = False  # It has nodes of an earlier term, and has sent this leader no cost.
-    # By node, the grants that a resize or a release has ended. A failover credits their tasks.
-    surrendered_epochs: dict[str, int] = field(default_factory=dict)
     # Its demand:
     desired_node_count: int = 0
     required_sizes: frozenset[NodeSize] = frozenset()

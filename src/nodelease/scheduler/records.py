@@ -144,8 +144,20 @@ class Meter(Struct, omit_defaults=True, gc=False):
     credited_node_s: float = 0.0
     killed_slot_s: float = 0.0  # The `reclaimed_slot_s` of a pilot up to which it is credited.
     slots_per_node: float = 1.0
+    grant_times_s: dict[int, float] = {}  # Of a pilot, by epoch.
+    creditable_node_s: float = 0.0  # The charged time of the ended grants whose losses are not credited yet.
     charge_factor: float = 1.0  # At its first grant.
     sequence: int = 0  # It includes the `node_counts` of the events up to this one.
+
+
+class ChargedNotice(Struct, omit_defaults=True, eq=False):
+    """The notice of nodes that their pilot's user has given up."""
+
+    account: str
+    start_time_s: float
+    charge_factor: float
+    nodes: list[str]  # Those whose notice is open.
+    node_s: float = 0.0  # Of the others.
 
 
 class PilotRecord(StoredRecord):
@@ -162,6 +174,7 @@ class PilotRecord(StoredRecord):
     is_restricted: bool = False  # A user submitted it, so it leaves the headroom whatever its size.
     account: str = ""
     meter: Meter | None = None
+    charged_notices: list[ChargedNotice] = []
     needs_process: bool = True
     incarnation_number: int = 0
     incarnation: Incarnation | None = None

@@ -59,6 +59,12 @@ def update_account(ledger: Ledger, account: Account, *, is_changed: bool = False
         ledger.requeue_entries(e for e in _iterate_entries(ledger, record.name) if e.record.state == "queued")
 
 
+def add_closed_charge(ledger: Ledger, account: Account, node_s: float, *, is_changed: bool = False) -> None:
+    account.record.closed_node_s += node_s
+    ledger.save(account.record)
+    update_account(ledger, account, is_changed=is_changed)
+
+
 def _iterate_entries(ledger: Ledger, name: str) -> Iterable[Entry]:
     entries: list[Entry] = [*ledger.pilots.values(), *ledger.open_runs.values()]
     return (entry for entry in entries if entry.record.account == name)

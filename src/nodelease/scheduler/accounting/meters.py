@@ -5,16 +5,19 @@ continues from there, and the commit that ends an allocation adds it to its acco
 Until a changed meter is saved, its new count is in an event of the same commit as the change.
 """
 
+import contextlib
 import itertools
 import statistics
 from collections import Counter, defaultdict
+from collections.abc import Iterator
+from operator import attrgetter
 
 from nodelease.protocol.allocation import NodeLoss
 from nodelease.protocol.node import NodeReport
 from nodelease.protocol.resources import Charge
-from nodelease.scheduler.accounting import budgets, fair_share
-from nodelease.scheduler.accounting.state import Entry, get_share_key
-from nodelease.scheduler.entities import Node, Pilot, Run
+from nodelease.scheduler.accounting import budgets, fair_share, notices
+from nodelease.scheduler.accounting.state import EndedGrant, Entry, get_share_key
+from nodelease.scheduler.entities import Node, Pilot, Run, split_nodes
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.records import Meter
 
@@ -57,10 +60,21 @@ def recover_meters(ledger: Ledger) -> None:
     for entry in entries:
         if meter := entry.record.meter:
             stored = meter.sequence, meter.node_count
+            if isinstance(entry, Pilot):  # A grant that is not stored is at most `SAVE_DELAY_S` old.
+                time_s = max(meter.time_s, min(last_time_s, outage_time_s) - SAVE_DELAY_S)
+                epochs = (node.state.epoch for node in entry.nodes.values())
+                meter.grant_times_s = dict.fromkeys(epochs, time_s) | meter.grant_times_s
+            first_time_s = min(meter.grant_times_s.values(), default=ledger.now_s)
             for sequence, time_s, node_count in reversed(changes.get(entry.owner, [])):
                 if sequence > meter.sequence:
                     budgets.advance_meter(ledger, entry, meter, time_s)
+                    ended_count = max(0, meter.node_count - node_count)
+                    meter.creditable_node_s += ended_count * max(0.0, time_s - first_time_s)
                     meter.sequence, meter.node_count = sequence, node_count
+            if is_restored:
+                meter.creditable_node_s = 0.0
+            if isinstance(entry, Pilot) and meter.creditable_node_s:
+                ledger.accounting.inherited_node_s[entry] = meter.creditable_node_s
             budgets.advance_meter(ledger, entry, meter, outage_time_s if is_outage else last_time_s)
             meter.node_count = _count_nodes(entry)
             if is_outage:
@@ -68,6 +82,7 @@ def recover_meters(ledger: Ledger) -> None:
                 if meter.node_count and not is_restored:
                     nodes = (n for n in entry.nodes.values() if isinstance(entry, Run) or not n.state.request)
                     ledger.accounting.unproven_epochs[entry] = {node: node.state.epoch for node in nodes}
+                    ledger.accounting.uncharged_epochs |= ledger.accounting.unproven_epochs[entry]
             elif isinstance(entry, Pilot):
                 _stop_expired_grants(ledger, entry, meter)
             if is_outage or stored != (meter.sequence, meter.node_count):
@@ -78,6 +93,7 @@ def recover_meters(ledger: Ledger) -> None:
     for account in ledger.accounting.accounts.values():
         budgets.update_account(ledger, account, is_changed=True)
     _check_unproven_nodes(ledger)
+    notices.recover_charges(ledger)
 
 
 def _check_unproven_nodes(ledger: Ledger) -> None:
@@ -96,11 +112,13 @@ def _charge_outage(ledger: Ledger, entry: Entry) -> None:
     epochs, meter = ledger.accounting.unproven_epochs.pop(entry, None), entry.record.meter
     if not epochs or meter is None:
         return
-    proven_count = sum(_is_working(node.report, epoch) for node, epoch in epochs.items())
+    proven_nodes = [node for node, epoch in epochs.items() if _is_working(node.report, epoch)]
+    for node in proven_nodes:
+        ledger.accounting.uncharged_epochs.pop(node, None)
     if epochs := {n: epoch for n, epoch in epochs.items() if n.report is None and n.state.epoch == epoch}:
         ledger.accounting.unproven_epochs[entry] = epochs
-    if proven_count:
-        node_s = proven_count * (ledger.leaderless_period_s[1] - ledger.leaderless_period_s[0])
+    if proven_nodes:
+        node_s = len(proven_nodes) * (ledger.leaderless_period_s[1] - ledger.leaderless_period_s[0])
         meter.node_s += node_s
         meter.charged_node_s += node_s * meter.charge_factor
         ledger.save(entry.record)
@@ -133,11 +151,12 @@ def update_meters(ledger: Ledger) -> None:
         _charge_outage(ledger, entry)
         record, node_count = entry.record, _count_nodes(entry)
         if (meter := record.meter) is None:
-            if not node_count:
+            if not (entry.nodes if isinstance(entry, Pilot) else node_count):
                 continue
             meter = record.meter = Meter(ledger.now_s, ledger.now_s)
             if isinstance(entry, Pilot):
                 meter.killed_slot_s = entry.record.reclaimed_slot_s
+                meter.grant_times_s = {node.state.epoch: ledger.now_s for node in entry.nodes.values()}
                 _measure_node_size(entry, meter)
             elif entry.record.urgent:
                 meter.charge_factor = ledger.policy.urgent_charge_factor
@@ -170,40 +189,102 @@ def save_meters(ledger: Ledger) -> None:
             ledger.save(entry.record)
 
 
-def exclude_from_credit(pilot: Pilot, nodes: list[Node]) -> None:
-    """Call it before the fence of `nodes` that the pilot's user has given up, or any work could be free."""
-    pilot.surrendered_epochs |= {node.name: node.state.epoch for node in nodes}
+def record_grant_start(ledger: Ledger, pilot: Pilot, epoch: int) -> None:
+    """Call it after the grant."""
+    if meter := pilot.record.meter:
+        times_s = meter.grant_times_s
+        times_s[epoch] = ledger.now_s
+        if len(times_s) > 2 * len(pilot.nodes):
+            epochs = {node.state.epoch for node in pilot.nodes.values()}
+            meter.grant_times_s = {each: times_s[each] for each in epochs & times_s.keys()}
+
+
+def record_grant_ends(ledger: Ledger, pilot: Pilot, nodes: list[Node]) -> None:
+    """Call it before the fence of `nodes`, which have one end time and one request.
+
+    The end of the pilot's walltime gives no credit, and a restore leaves the charges as in the backup.
+    """
+    accounting, meter, state = ledger.accounting, pilot.record.meter, nodes[0].state
+    if meter is None or ledger.now_s >= pilot.end_time_s - pilot.record.spec.get_end_notice_s():
+        return
+    request_meter = ledger.runs[state.request].record.meter if state.request else None
+    end_time_s, grants = min(ledger.now_s, state.end_time_s), accounting.ended_grants.setdefault(pilot, {})
+    outage_start_s, outage_end_s = ledger.leaderless_period_s
+    groups = (
+        ([n] for n in nodes) if accounting.uncharged_epochs else split_nodes(nodes, attrgetter("state.epoch"))
+    )
+    for group in groups:
+        node, epoch, uncharged_s = group[0], group[0].state.epoch, 0.0
+        if epoch < ledger.generation_base:
+            continue
+        if accounting.uncharged_epochs.pop(node, None) == epoch and not _is_working(node.report, epoch):
+            uncharged_s = max(0.0, min(outage_end_s, end_time_s) - outage_start_s)
+        charged_s = max(0.0, end_time_s - meter.grant_times_s.get(epoch, end_time_s) - uncharged_s)
+        grant = EndedGrant(epoch, charged_s, 0.0, 1.0)
+        if request_meter:
+            urgent_s = max(0.0, end_time_s - request_meter.start_time_s - uncharged_s)
+            grant = EndedGrant(epoch, charged_s, urgent_s, request_meter.charge_factor)
+        grants.update(dict.fromkeys((each.name for each in group), grant))
+        meter.creditable_node_s += charged_s * len(group)
+
+
+@contextlib.contextmanager
+def surrender_nodes(ledger: Ledger, pilot: Pilot, nodes: list[Node]) -> Iterator[None]:
+    """Enclose the fence of `nodes` that the pilot's user gives up. Their tasks and notice are charged."""
+    meters = [ledger.runs[node.state.request].record.meter if node.state.request else None for node in nodes]
+    yield
+    notices.start_charges(
+        ledger, pilot, {n: m.charge_factor if m else 1.0 for n, m in zip(nodes, meters, strict=True)}
+    )
+    for node in nodes:
+        ledger.accounting.ended_grants.get(pilot, {}).pop(node.name, None)
+    if nodes and (meter := pilot.record.meter):  # A next leader cannot distinguish their tasks in the total.
+        meter.creditable_node_s = 0.0
+        ledger.accounting.inherited_node_s.pop(pilot, None)
+        ledger.save(pilot.record)
 
 
 def credit_killed_tasks(ledger: Ledger, pilot: Pilot, losses: list[NodeLoss]) -> None:
-    """The pilot reports a total, so a repeated report credits nothing. Its own walltime is no reclaim.
+    """Credit each loss at its node's size and price, and at most what its grant was charged.
 
-    The total includes the tasks of surrendered nodes, so their `losses` take that credit back.
+    A failover drops both `losses` and `ended_grants`. The pilot's total then replaces the former, and
+    `inherited_node_s` the latter. No part of that total is credited twice.
     """
-    record, epochs = pilot.record, pilot.surrendered_epochs
-    if (meter := record.meter) is None:
+    accounting, total_slot_s = ledger.accounting, pilot.record.reclaimed_slot_s
+    if (meter := pilot.record.meter) is None:
         return
-    slot_s = max(0.0, record.reclaimed_slot_s - meter.killed_slot_s)
-    meter.killed_slot_s += slot_s
-    for loss in losses:
-        if epochs.get(loss.node) == loss.epoch:
-            del epochs[loss.node]
-            slot_s -= loss.slot_s
-            ledger.accounting.unsaved_entries[pilot] = None
-    if slot_s and ledger.now_s < pilot.end_time_s - record.spec.get_end_notice_s():
-        _add_credit(ledger, pilot, meter, slot_s / meter.slots_per_node)
+    grants, credit_node_s = accounting.ended_grants.get(pilot, {}), 0.0
+    inherited_node_s, previous_node_s = accounting.inherited_node_s.get(pilot, 0.0), meter.creditable_node_s
+    for loss in {each.node: each for each in (*accounting.early_losses.pop(pilot, ()), *losses)}.values():
+        slot_s = max(0.0, min(loss.slot_s, total_slot_s - meter.killed_slot_s))
+        if (grant := grants.get(loss.node)) is None or grant.epoch != loss.epoch:
+            if (node := pilot.nodes.get(loss.node)) and node.state.epoch == loss.epoch:
+                accounting.early_losses.setdefault(pilot, []).append(loss)
+            elif not inherited_node_s and not grants:
+                meter.killed_slot_s += slot_s
+            continue
+        del grants[loss.node]
+        meter.killed_slot_s += slot_s
+        meter.creditable_node_s = max(0.0, meter.creditable_node_s - grant.charged_s)
+        node = ledger.nodes.get(loss.node)
+        node_s = min(slot_s / (node.description.slots if node else meter.slots_per_node), grant.charged_s)
+        credit_node_s += node_s + (grant.charge_factor - 1) * min(node_s, grant.urgent_s)
+    if inherited_node_s and not grants:
+        node_s = max(0.0, min((total_slot_s - meter.killed_slot_s) / meter.slots_per_node, inherited_node_s))
+        credit_node_s += node_s
+        meter.killed_slot_s += node_s * meter.slots_per_node
+        meter.creditable_node_s = accounting.inherited_node_s[pilot] = inherited_node_s - node_s
+    meter.charged_node_s -= credit_node_s
+    meter.credited_node_s += credit_node_s
+    if meter.creditable_node_s != previous_node_s or credit_node_s:
+        accounting.unsaved_entries[pilot] = None
 
 
 def credit_preempted_job(ledger: Ledger, job: Run) -> None:
     if meter := job.record.meter:
-        _add_credit(ledger, job, meter, float("inf"))
-
-
-def _add_credit(ledger: Ledger, entry: Entry, meter: Meter, node_s: float) -> None:
-    budgets.advance_meter(ledger, entry, meter)
-    node_s = max(-meter.credited_node_s, min(node_s, meter.charged_node_s))
-    meter.charged_node_s -= node_s
-    meter.credited_node_s += node_s
+        budgets.advance_meter(ledger, job, meter)
+        meter.credited_node_s += meter.charged_node_s
+        meter.charged_node_s = 0.0
 
 
 def close_meter(ledger: Ledger, entry: Entry) -> Charge | None:
@@ -216,12 +297,14 @@ def close_meter(ledger: Ledger, entry: Entry) -> Charge | None:
     budgets.advance_meter(ledger, entry, meter)
     record.meter = None
     del ledger.accounting.metered_entries[entry]
+    if isinstance(entry, Pilot):
+        ledger.accounting.ended_grants.pop(entry, None)
+        ledger.accounting.early_losses.pop(entry, None)
+        ledger.accounting.inherited_node_s.pop(entry, None)
     fair_share.add_usage(ledger, get_share_key(record), meter.charged_node_s)
     if account := ledger.accounting.accounts.get(record.account):
         del account.metered_entries[entry]
-        account.record.closed_node_s += meter.charged_node_s
-        ledger.save(account.record)
-        budgets.update_account(ledger, account)
+        budgets.add_closed_charge(ledger, account, meter.charged_node_s)
     amounts = (ledger.now_s - meter.start_time_s, meter.node_s, meter.charged_node_s, meter.credited_node_s)
     duration_s, node_s, charged_node_s, credited_node_s = (round(amount, 3) for amount in amounts)
     job_id = entry.transfer.job_id if isinstance(entry, Run) and entry.transfer else None
@@ -230,7 +313,7 @@ def close_meter(ledger: Ledger, entry: Entry) -> Charge | None:
 
 def list_open_charges(ledger: Ledger) -> list[tuple[str, Charge]]:
     """Return what the running allocations have been charged so far, each with its user."""
-    charges = []
+    charges = notices.list_open_charges(ledger)
     for entry in ledger.accounting.metered_entries:
         if meter := entry.record.meter:
             budgets.advance_meter(ledger, entry, meter)

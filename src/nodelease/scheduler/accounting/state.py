@@ -2,10 +2,12 @@
 
 import math
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
+from nodelease.protocol.allocation import NodeLoss
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.planning.demands import ShareRank
-from nodelease.scheduler.records import AccountRecord, PilotRecord, RunRecord, ShareRecord
+from nodelease.scheduler.records import AccountRecord, ChargedNotice, PilotRecord, RunRecord, ShareRecord
 
 Entry = Pilot | Run
 
@@ -18,8 +20,21 @@ class Account:
     solvent_until_s: float = -math.inf  # The whole cluster could not exhaust it earlier.
 
 
+class EndedGrant(NamedTuple):
+    """The limit of the credit for one node of a pilot."""
+
+    epoch: int
+    charged_s: float
+    urgent_s: float  # The last part of `charged_s`, which has had `charge_factor`.
+    charge_factor: float
+
+
+def format_share_key(account: str, user: str) -> str:
+    return f"account:{account}" if account else f"user:{user}"
+
+
 def get_share_key(record: PilotRecord | RunRecord) -> str:
-    return f"account:{record.account}" if record.account else f"user:{record.user}"
+    return format_share_key(record.account, record.user)
 
 
 @dataclass(slots=True, eq=False)
@@ -32,6 +47,14 @@ class Accounting:
     unsaved_entries: dict[Entry, None] = field(default_factory=dict)  # Their stored meter has another count.
     # The epochs of the nodes that have not reported since an outage, which is not charged for them yet.
     unproven_epochs: dict[Entry, dict[Node, int]] = field(default_factory=dict)
+    uncharged_epochs: dict[Node, int] = field(default_factory=dict)  # The same, and those that have failed.
+    ended_grants: dict[Pilot, dict[str, EndedGrant]] = field(default_factory=dict)  # By node, until its loss.
+    early_losses: dict[Pilot, list[NodeLoss]] = field(
+        default_factory=dict
+    )  # Their grants are not fenced yet.
+    charged_notices: dict[str, tuple[Pilot, ChargedNotice]] = field(default_factory=dict)  # By node.
+    # The part of `Meter.creditable_node_s` that is from an earlier term, whose `ended_grants` are not stored.
+    inherited_node_s: dict[Pilot, float] = field(default_factory=dict)
     shares: ShareRecord = field(default_factory=ShareRecord)
     can_store_shares: bool = True  # False while an earlier release may have to load the ledger.
     ranks: dict[str, ShareRank] = field(default_factory=dict)  # By the owner of a queue entry.

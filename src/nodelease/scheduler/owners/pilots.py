@@ -23,7 +23,7 @@ from nodelease.protocol.message import LeaseTimeouts
 from nodelease.protocol.resources import DEFAULT_NOTICE_S, PilotResize, PilotSpec, Principal
 from nodelease.protocol.workers import SUCCESS_REASON
 from nodelease.scheduler.accounting.budgets import require_budget, require_membership
-from nodelease.scheduler.accounting.meters import close_meter, credit_killed_tasks, exclude_from_credit
+from nodelease.scheduler.accounting.meters import close_meter, credit_killed_tasks, surrender_nodes
 from nodelease.scheduler.entities import Node, Pilot, Run, split_nodes
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.incarnations import get_unobserved_time, set_lease_timer, start_incarnation
@@ -242,7 +242,8 @@ def stop_pilot(ledger: Ledger, pilot: Pilot, reason: str) -> None:
     record.reason, record.end_time_s = reason, ledger.now_s
     pilot.stop_version = (ledger.term, ledger.step)
     nodes = list(pilot.nodes.values())
-    fence_nodes(ledger, nodes, ledger.now_s + record.spec.notice_s, record.spec.signal_number)
+    with surrender_nodes(ledger, pilot, nodes):
+        fence_nodes(ledger, nodes, ledger.now_s + record.spec.notice_s, record.spec.signal_number)
     ledger.set_preferred_pilot(pilot.preferred_nodes, None)
     for offer in list(pilot.offers.values()):
         ledger.close_offer(offer)
@@ -336,8 +337,7 @@ def fence_pilot_nodes(
     """If an urgent request or a failure takes the pilot below its `nodes`, it gets those nodes back first."""
     spec, remaining_count, needed_nodes = pilot.record.spec, pilot.regular_node_count, []
     service_end_s = ledger.now_s + ledger.timeouts.return_margin_s
-    if not is_lost and remaining_count > spec.node_limit:
-        exclude_from_credit(pilot, nodes[: remaining_count - spec.node_limit])
+    surrendered_nodes = [] if is_lost else nodes[: max(0, remaining_count - spec.node_limit)]
     for group in split_nodes([node for node in nodes if node.state.loan is None], attrgetter("demand_id")):
         if request := ledger.runs.get(group[0].demand_id or ""):
             ledger.loss_meter.expect_losses(group, request)
@@ -349,7 +349,8 @@ def fence_pilot_nodes(
                 if node.drain is None and node.maintenance_time_s > service_end_s
             ]
         remaining_count -= len(group)
-    fence_nodes(ledger, nodes, kill_time_s, spec.signal_number)
+    with surrender_nodes(ledger, pilot, surrendered_nodes):
+        fence_nodes(ledger, nodes, kill_time_s, spec.signal_number)
     ledger.set_preferred_pilot(needed_nodes, pilot)
 
 

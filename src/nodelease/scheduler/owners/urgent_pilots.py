@@ -15,7 +15,7 @@ from nodelease.protocol.errors import ConflictError
 from nodelease.protocol.host_lists import get_sort_key
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import PilotResize, PilotSpec, UrgentPilotSpec, UrgentResize, UrgentSpec
-from nodelease.scheduler.accounting.meters import exclude_from_credit
+from nodelease.scheduler.accounting.meters import surrender_nodes
 from nodelease.scheduler.entities import Node, Pilot, Run
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners import pilots
@@ -233,8 +233,8 @@ def release_nodes(ledger: Ledger, run: Run, pilot: Pilot, nodes: list[Node]) -> 
     if len(nodes) >= spec.nodes or (is_complete and len(nodes) == len(pilot.nodes)):
         pilots.stop_pilot(ledger, pilot, reason)
     elif nodes:
-        exclude_from_credit(pilot, nodes)
-        pilots.fence_pilot_nodes(ledger, pilot, nodes, ledger.now_s + spec.notice_s)
+        with surrender_nodes(ledger, pilot, nodes):
+            pilots.fence_pilot_nodes(ledger, pilot, nodes, ledger.now_s + spec.notice_s)
         ledger.record_event("released", run.owner, nodes, detail="by a user")
         count = spec.nodes - len(nodes)
         pilots.apply_resize(ledger, pilot, PilotResize(nodes=count, min_nodes=min(spec.min_nodes, count)))

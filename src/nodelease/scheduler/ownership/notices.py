@@ -7,6 +7,7 @@ The ends wait for the commit that grants one of their nodes, so that a handoff h
 import math
 from functools import partial
 
+from nodelease.scheduler.accounting.notices import end_charges
 from nodelease.scheduler.entities import Node
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.states import Revoked
@@ -54,6 +55,8 @@ def record_notice_ends(ledger: Ledger) -> None:
     if overdue_s:
         ledger.record_event("emptied", None, detail="the notice period has ended")
         ledger.events[-1].nodes, ledger.events[-1].overdue_s = list(overdue_s), overdue_s
+        if ledger.accounting.charged_notices:
+            end_charges(ledger, {name: ledger.now_s - each for name, each in overdue_s.items()})
     ledger.timers.cancel("notices")
     ledger.notice_record_time_s = math.inf
     _schedule_record(ledger, min(end_times_s.values(), default=math.inf))

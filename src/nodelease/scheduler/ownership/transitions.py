@@ -9,6 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from nodelease.protocol.errors import NodeleaseError
+from nodelease.scheduler.accounting.meters import record_grant_ends, record_grant_start
 from nodelease.scheduler.entities import Node, Pilot, Run, split_nodes
 from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.ownership.notices import open_notice, record_notice_ends
@@ -246,6 +247,8 @@ def grant_nodes(
             group,
             GrantNode(Owned(epoch, 0, owner.owner, min(end_time_s, group[0].end_limit_s), loan, request)),
         )
+    if isinstance(owner, Pilot):
+        record_grant_start(ledger, owner, epoch)
     if request is None and (isinstance(owner, Pilot) or owner.record.urgent is None):
         ledger.set_preferred_pilot(nodes, None)
 
@@ -287,6 +290,8 @@ def fence_nodes(
         state = Fenced(
             ledger.get_fence_epoch(max(map(_get_epoch, group))), 0, signal_time_s, time_s, signal_number
         )
+        if pilot := ledger.get_pilot_of(first_node):
+            record_grant_ends(ledger, pilot, group)
         _change_state(ledger, group, FenceNode(state))
         for node in group if previous.owner and time_s > signal_time_s else ():
             open_notice(ledger, node)
