@@ -21,8 +21,13 @@ The oracle compares each charge with the events: equal without a failover or a f
 
 The charge is a field of the allocation's last event, so it adds no event. The export and `usage --by account` read that.
 
-**The credit** comes from the pilot's total of killed slot-seconds, which is durable and can be reported any number of times. The losses by node
-that requests show are reported at most once, and a failover drops them.
+**The credit** is for one grant of one node. A fence that the user has not caused notes how long that grant was charged, and at which factor. The pilot's loss on that
+node is credited by the node's slots, up to that time. A restore, a resize, a release and the walltime note nothing. All credits go to the pilot's meter, because
+an urgent request can end with its last node, before the loss is reported.
+
+These notes are not stored, because that would put every victim's record into the commit that a request waits for. The meter stores only their sum, and a new leader adds the
+nodes that the events show as lost. It credits the pilot's durable total of killed slot-seconds up to that sum, at the mean node size and without the urgent factor. The user's own fence
+resets the sum. The first design used that total alone, and [was wrong in five cases](bugs/credits-ignored-their-node-and-cause.md).
 
 **A budget is exhausted when it is used,** and not when it is committed. Reserving nodes times walltime would refuse a beamline for a generous
 walltime, and a pilot for its default of 12 hours. Queued entries are held, or a thousand jobs submitted in time would pass any budget.
@@ -50,13 +55,12 @@ The decayed usage is one record, which 0.5.0 cannot decode. It is written only o
 
 | Case | Before | Rule |
 | --- | --- | --- |
-| A pilot shrinks itself, and its tasks preempt each other | 9.5 of 33 node-seconds charged, so tasks that save their own results were free | The pilot reports a second total for preemptions. The loss of a surrendered node takes its credit back |
+| A pilot shrinks itself, and its tasks preempt each other | 9.5 of 33 node-seconds charged, so tasks that save their own results were free | The pilot reports a second total for preemptions. A surrendered node has no credit |
 | A window empties 2 of 3 nodes during an outage | 1,500 node-seconds instead of 696 | A new leader stops each grant's charge at that grant's end |
 | An outage of 500 s in which one of 2 nodes dies | 1,204 instead of 704 | Above 10 s, the meters skip the period, and each node that reports its grant adds it back. A command that has ended in the outage gets it free, because no report has the time of a success |
 | A restore 1,000 s after the backup | 2,200 instead of 200 | The meters skip that period |
 
-A lost attempt lasts until its pilot declares it lost, so its credit includes an outage that is now free: 13 of 43 node-seconds remained in a trial. Taking the
-outage back from the credit would charge killed work after a power cut, whose downtime the pilot already omits. That needs the node's last answer in the pilot's log.
+A lost attempt lasts until its pilot declares it lost, so its loss can include an outage that is free. The grant's charge limits that credit, but work that the node
+has completed earlier under the same grant can become free with it. Subtracting the outage would charge killed work after a power cut, whose downtime the pilot already omits.
 
-Only the scheduler knows that a fence comes from a resize, and it does not store that, so a failover in those seconds leaves the credit. An exact rule
-would need the cause in the pilot's log. `--preempt` could have counted as a reclaim, but its user decides when it happens.
+`--preempt` could have counted as a reclaim, but its user decides when it happens.

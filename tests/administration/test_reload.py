@@ -172,6 +172,17 @@ def test_invalid_reload_changes_nothing_and_names_the_cause(small_cluster, tmp_p
         assert not any("reload" in warning for warning in client.get_status().warnings)
 
 
+def test_scheduler_refuses_a_reload_with_a_missing_oidc_authority(small_cluster):
+    text = small_cluster.site_config_path.read_text()
+    edit_site_config(small_cluster, lambda t: t.setdefault("auth", {}).update(oidc_ca_file="missing.pem"))
+    try:
+        names = [each.name for each in get_processes(small_cluster).values() if each.role == "scheduler"]
+        assert "cannot load oidc_ca_file" in reload_daemons(small_cluster, names)[names[0]]
+    finally:
+        small_cluster.site_config_path.write_text(text)
+    reload_validly(small_cluster)
+
+
 def test_reload_command_has_the_outcome_of_each_daemon(small_cluster, capsys):
     cluster, text = small_cluster, small_cluster.site_config_path.read_text()
     pids = {role: [] for role in ("scheduler", "agent", "store")}

@@ -210,6 +210,19 @@ async def test_member_is_replaced_on_another_address(store):
     await write_keys(store, 10, 20)  # Requires the vote of d.
 
 
+async def test_member_keeps_its_data_on_another_address(store):
+    await write_keys(store, 0, 10)
+    store.kill_members("c")
+    member_id = read_disk_state(store.directory / "c").member_id
+    store._addresses["c"] = store._addresses["d"]
+    store.write_config(store.names)
+    store.start_members("c")
+    await assert_key_count(store, 10)
+    store.kill_members("a")
+    await write_keys(store, 10, 20)  # Requires the vote of c.
+    assert read_disk_state(store.directory / "c").member_id == member_id
+
+
 async def test_acknowledged_commits_survive_faults_under_load(store):
     acknowledged_count = 0
     async with store.create_client() as client:

@@ -49,7 +49,7 @@ async def _serve_replica(config: SiteConfig, settings: SchedulerReplica, config_
         revocations = RevocationWriter(config)
         authenticator = Authenticator(config, client)
         health = Health(replica, authenticator)
-        for component in (client, replica, replica.leadership, authenticator, health):
+        for component in (client, replica, replica.leadership, replica.disks, authenticator, health):
             RELOADER.subscribe(component.apply_config)
         metrics = Metrics(replica, health)
         http_socket = stack.enter_context(create_listening_socket(settings.http_address))

@@ -12,6 +12,7 @@ from nodelease.config import SiteConfig, StoreMember
 from nodelease.protocol.errors import UnavailableError
 from nodelease.store.client import StoreClient
 from nodelease.store.credentials import find_credentials
+from nodelease.transport.tls import register_context
 
 CALL_TIMEOUT_S = 3.0
 MAX_SYNC_S = 0.01  # What docs/store.md requires of a disk.
@@ -22,10 +23,14 @@ _TOTAL_PATTERN = re.compile(rb"\netcd_disk_wal_fsync_duration_seconds_(?:sum|cou
 def create_metrics_session(config: SiteConfig, name: str) -> aiohttp.ClientSession:
     """`name` selects the client certificate."""
     credentials = find_credentials(config, name)
-    context = ssl.create_default_context(cafile=credentials.authority_path)
-    context.load_cert_chain(credentials.certificate_path)
+
+    def load_context() -> ssl.SSLContext:
+        context = ssl.create_default_context(cafile=credentials.authority_path)
+        context.load_cert_chain(credentials.certificate_path)
+        return context
+
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=context),
+        connector=aiohttp.TCPConnector(ssl=register_context(load_context)),
         headers={"Accept-Encoding": "identity"},
         timeout=aiohttp.ClientTimeout(CALL_TIMEOUT_S),
     )

@@ -220,6 +220,8 @@ class StartGate:
                 f"data_directory={self._data_directory} is from another cluster, backup or generation "
                 "than the running members; move it away to join them with an empty directory"
             )
+        if entry is None and not disk.is_empty:
+            entry = await self._update_peer_url(leader, response.members, disk)
         is_voter = entry is not None and disk.member_id == entry.ID and not entry.isLearner
         if entry is None:
             entry = await self._find_retired_entry(response.members, disk)
@@ -285,6 +287,16 @@ class StartGate:
 
     def _find_own_entry(self, entries: Any) -> Any | None:
         return next((entry for entry in entries if get_peer_url(self._member) in entry.peerURLs), None)
+
+    async def _update_peer_url(self, leader: MemberChannel, entries: Any, disk: DiskState) -> Any | None:
+        """Return the entry of this member if only its address has changed. It then has the new one."""
+        entry = next((e for e in entries if (e.ID, e.name) == (disk.member_id, self._member.name)), None)
+        if entry is None or await self._is_running(entry):
+            return None
+        request = rpc.MemberUpdateRequest(ID=entry.ID, peerURLs=[get_peer_url(self._member)])
+        await leader.cluster.MemberUpdate(request, timeout=CALL_TIMEOUT_S)
+        _logger.info("changed this member's peer URL from %s to %s", entry.peerURLs[0], request.peerURLs[0])
+        return entry
 
     async def _find_retired_entry(self, entries: Any, disk: DiskState) -> Any | None:
         """Return the member that this one replaces: the only one that the configuration does not list."""

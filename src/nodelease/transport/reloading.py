@@ -11,6 +11,7 @@ import os
 import pwd
 import signal
 import socket
+import ssl
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -121,6 +122,11 @@ class Reloader:
                 raise InvalidInputError(f"a change of {', '.join(keys)} in {path} needs a restart")
             for role in (identity.role,) if identity.role == "agent" else (identity.role, "store"):
                 verify_certificate(new.tls_directory, Identity(role, identity.name))
+            if identity.role != "agent" and (oidc_ca_file := new.auth.oidc_ca_file) is not None:
+                try:
+                    ssl.create_default_context(cafile=oidc_ca_file)
+                except OSError as error:
+                    raise InvalidInputError(f"cannot load {oidc_ca_file=}: {error}") from None
             return new, load_contexts(), None if user_id is None else _read_user_name(user_id)
 
         try:

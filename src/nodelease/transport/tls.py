@@ -27,15 +27,16 @@ class Identity(NamedTuple):
 
 def create_context(tls_directory: str, identity: Identity, *, is_server: bool) -> ssl.SSLContext:
     """Return a context for mutual TLS. Callers authorize the peer by its `Identity`, not by host name."""
-    return _register_context(functools.partial(_load_context, tls_directory, identity, is_server))
+    return register_context(functools.partial(_load_context, tls_directory, identity, is_server))
 
 
 def create_https_context(tls_directory: str) -> ssl.SSLContext:
     """Return a context with which to call the HTTP API, as a client does."""
-    return _register_context(lambda: ssl.create_default_context(cafile=Path(tls_directory, "ca.pem")))
+    return register_context(lambda: ssl.create_default_context(cafile=Path(tls_directory, "ca.pem")))
 
 
-def _register_context(load_context: Callable[[], ssl.SSLContext]) -> ssl.SSLContext:
+def register_context(load_context: Callable[[], ssl.SSLContext]) -> ssl.SSLContext:
+    """Return the context, which each reload replaces by calling `load_context` again."""
     _LOADERS[context := load_context()] = load_context
     return context
 

@@ -26,6 +26,9 @@ class DiskMonitor:
         self.comparison = DiskComparison()
         self._config, self._name, self._client = config, name, client
 
+    def apply_config(self, config: SiteConfig) -> None:
+        self._config = config
+
     async def run(self, is_leader: Callable[[], bool], get_commit_s: Callable[[], float]) -> None:
         """Only the leader samples. `get_commit_s` returns the duration of its latest commit."""
         if len(self._config.store) == 1:
