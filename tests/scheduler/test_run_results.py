@@ -91,6 +91,17 @@ def test_request_is_granted_once_each_rank_has_started_or_lost_its_node(cluster,
     assert cluster.get_run(run_id).status == "granted"
 
 
+def test_new_leader_awaits_the_node_of_a_starting_rank_until_its_timeout(cluster):
+    cluster.agents["n01"].is_muted_from_grant = True
+    run_id, _ = cluster.start_run("urgent", 5)
+    cluster.agents["n01"].is_unreachable = True
+    cluster.elect_leader()
+    cluster.advance_time(TIMEOUTS.node_timeout_s - 0.5)
+    assert cluster.get_run(run_id).status == "pending"
+    cluster.advance_time(2)
+    assert cluster.get_run(run_id).status == "granted"
+
+
 def test_each_node_of_a_set_gets_its_own_variant_of_the_report():
     cluster = Cluster(3)
     job_id = cluster.submit_job(3, 100)

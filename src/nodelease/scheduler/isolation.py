@@ -93,6 +93,12 @@ def probe_reachability(ledger: Ledger, nodes: list[Node], *, is_conditional: boo
         ledger.send("agent", node.name, probe)
 
 
+def _may_reconnect(ledger: Ledger, nodes: list[Node]) -> bool:
+    """A node that has not reached a new leader is lost only after `node_timeout_s`."""
+    is_unreported = any(node.name in ledger.liveness.unreported_names for node in nodes)
+    return ledger.is_recovering or (is_unreported and ledger.count_unreported_nodes() > 0)
+
+
 def watch_start(ledger: Ledger, run: Run, delay_s: float = 0.0) -> None:
     """Test the nodes whose ranks have not started. A lost one does not delay the answer to the request.
 
@@ -108,7 +114,7 @@ def watch_start(ledger: Ledger, run: Run, delay_s: float = 0.0) -> None:
             probe_reachability(ledger, reachable_nodes, is_conditional=True)
             if not delay_s:
                 start_isolation_check(ledger)
-        elif not ledger.is_recovering:
+        elif not _may_reconnect(ledger, nodes):
             excuse_starting_ranks(ledger, run)
         watch_start(ledger, run, min(delay_s + timeout_s / 4, ledger.timeouts.heartbeat_interval_s))
 

@@ -62,7 +62,7 @@ def recover_meters(ledger: Ledger) -> None:
             stored = meter.sequence, meter.node_count
             if isinstance(entry, Pilot):  # A grant that is not stored is at most `SAVE_DELAY_S` old.
                 time_s = max(meter.time_s, min(last_time_s, outage_time_s) - SAVE_DELAY_S)
-                epochs = (node.state.epoch for node in entry.nodes.values())
+                epochs = sorted({node.state.epoch for node in entry.nodes.values()})
                 meter.grant_times_s = dict.fromkeys(epochs, time_s) | meter.grant_times_s
             first_time_s = min(meter.grant_times_s.values(), default=ledger.now_s)
             for sequence, time_s, node_count in reversed(changes.get(entry.owner, [])):
@@ -196,7 +196,7 @@ def record_grant_start(ledger: Ledger, pilot: Pilot, epoch: int) -> None:
         times_s[epoch] = ledger.now_s
         if len(times_s) > 2 * len(pilot.nodes):
             epochs = {node.state.epoch for node in pilot.nodes.values()}
-            meter.grant_times_s = {each: times_s[each] for each in epochs & times_s.keys()}
+            meter.grant_times_s = {each: times_s[each] for each in sorted(epochs & times_s.keys())}
 
 
 def record_grant_ends(ledger: Ledger, pilot: Pilot, nodes: list[Node]) -> None:
