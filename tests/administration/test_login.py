@@ -33,8 +33,11 @@ from nodelease.api.roles import create_login_principal
 from nodelease.api.unix_accounts import UnixAccount
 from nodelease.cli.main import run_command
 from nodelease.client import session
+from nodelease.client.blocking_transport import BlockingTransport
 from nodelease.client.config import get_login_path, load_client_config
 from nodelease.config import Auth, SiteConfig
+from nodelease.protocol.clock import read_clock_s
+from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.tokens import Token, TokenSpec, hash_token
 from nodelease.verify.waiting import start_thread, wait_until
 from tests.administration.support import (
@@ -169,6 +172,22 @@ def test_expired_token_is_refused_but_a_running_program_renews_its_own(cluster, 
         assert client.get_status().node_count == asyncio.run(get_status()).node_count == 1
 
 
+def test_programs_share_one_renewal_until_the_next_login(cluster, munged, monkeypatch):
+    path, secrets_in_use = write_client_config(cluster, None), []
+    for client_count in (3, 1):
+        nodelease.login(path, lifetime_s=600, munge_socket=munged[0])
+        for _ in range(client_count):
+            config = load_client_config(path)
+            transport = BlockingTransport(config)
+            client_session, deadline_s = session.Session(config, transport, None), read_clock_s() + TIMEOUT_S
+            monkeypatch.setattr("nodelease.client.login.FILE_TIMEOUT_S", TIMEOUT_S)
+            client_session._expiry_time = time.time()  # The renewal then has no short timeout.
+            run_synchronously(client_session._renew_login(deadline_s))
+            secrets_in_use.append(transport.headers["Authorization"])
+            run_synchronously(client_session.close())
+    assert [secrets_in_use.count(each) for each in secrets_in_use] == [3, 3, 3, 1]
+
+
 def test_login_near_its_expiry_is_renewed_without_waiting_for_a_blocked_munged(cluster, munged, monkeypatch):
     path, is_released, calls = write_client_config(cluster, None), threading.Event(), []
     nodelease.login(path, munge_socket=munged[0])
@@ -281,6 +300,8 @@ def test_logins_are_limited_and_deleted_after_their_expiry():
             await add_login("ana", now)
         with pytest.raises(RefusedError, match="recent logins"):
             await add_login("ana", now)
+        await authenticator.revoke_token((await authenticator.list_tokens())[-1].id)
+        await add_login("ana", now)
         await add_login("bob", now)
         return {token.user for token in await authenticator.list_tokens()}
 

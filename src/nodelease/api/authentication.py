@@ -47,7 +47,7 @@ ROLE_TIMEOUT_S = 3.0  # For the groups of an OIDC token's user.
 LOGIN_RETENTION_S = (
     3600.0  # After its expiry. A delayed copy of a write can then restore only an expired token.
 )
-MAX_USER_LOGIN_COUNT = 100  # Stored ones.
+MAX_USER_LOGIN_COUNT = 100  # Stored ones, except those that an administrator has revoked.
 MAX_DELETED_LOGIN_COUNT = 4  # By each login, which so deletes more than it adds.
 
 _ROLE_ORDER = get_args(Role)
@@ -133,19 +133,21 @@ class Authenticator:
 
     async def add_login_token(self, digest: str, token: Token, actor: Actor | None = None) -> None:
         """Each munged detects only the replays that it sees itself, so the store decides."""
-        stored = {
-            key: _decode_record(value).token
-            for key, value in (await self.store.get_prefix(TOKEN_PREFIX)).items()
+        records = {
+            key: _decode_record(value) for key, value in (await self.store.get_prefix(TOKEN_PREFIX)).items()
         }
+        stored = {key: record.token for key, record in records.items()}
         if token.id == self._admin.token_id or any(other.id == token.id for other in stored.values()):
             raise UnauthenticatedError("the credential is replayed: its token exists")
         logins = {key: other for key, other in stored.items() if other.is_login}
         old_keys = [
             key for key, other in logins.items() if (other.expiry_time or 0) + LOGIN_RETENTION_S < time.time()
         ]
-        if sum(logins[key].user == token.user for key in logins.keys() - old_keys) >= MAX_USER_LOGIN_COUNT:
+        counted_keys = [key for key in logins.keys() - old_keys if not records[key].is_revoked]
+        if sum(logins[key].user == token.user for key in counted_keys) >= MAX_USER_LOGIN_COUNT:
             raise RefusedError(
-                f"{token.user} has {MAX_USER_LOGIN_COUNT=} recent logins; keep using the latest"
+                f"{token.user} has {MAX_USER_LOGIN_COUNT=} recent logins; keep using the latest, "
+                "or ask an administrator to revoke some"
             )
         for key in old_keys[:MAX_DELETED_LOGIN_COUNT]:
             await self.store.delete(key)

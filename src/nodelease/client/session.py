@@ -86,13 +86,13 @@ class Session:
             self._schedule_renewal(config.expiry_time)
 
     def _schedule_renewal(self, expiry_time: float) -> None:
-        """A program that outlasts half of its login's remaining time logs in again, and saves nothing."""
+        """A program that outlasts half of its login's remaining time logs in again."""
         self._expiry_time, remaining_s = expiry_time, expiry_time - time.time()
         self._renewal_time = time.time() + (remaining_s / 2 if remaining_s > 0 else MIN_RENEWAL_INTERVAL_S)
 
     async def _renew_login(self, deadline_s: float) -> None:
         """One caller renews, by its call's `deadline_s`. The others wait only if the token has expired."""
-        from nodelease.client.login import request_token
+        from nodelease.client.login import renew_token
 
         is_expired = time.time() >= self._expiry_time
         lock = self._renewal_locks.setdefault(os.getpid(), threading.Lock())
@@ -104,9 +104,9 @@ class Session:
             if not is_expired:
                 now_s = read_clock_s()
                 deadline_s = now_s + min(RENEWAL_TIMEOUT_S, (deadline_s - now_s) / 4)
-            secret, token = await request_token(self, self._config, deadline_s=deadline_s)
-            self.transport.headers = create_headers(msgspec.structs.replace(self._config, token=secret))
-            self._schedule_renewal(token.expiry_time or 0.0)
+            login = await renew_token(self, self._config, self._expiry_time, deadline_s)
+            self.transport.headers = create_headers(msgspec.structs.replace(self._config, token=login.token))
+            self._schedule_renewal(login.expiry_time)
         except NodeleaseError:  # The call has the present token, and fails if that has expired.
             if time.time() < self._expiry_time:
                 self._schedule_renewal(self._expiry_time)
