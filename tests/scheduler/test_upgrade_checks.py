@@ -69,7 +69,7 @@ class StoringLeader(PausedLeader):
     def __init__(self, store, term):
         super().__init__()
         self._config, self._store = replace(self._config, scheduler=REPLICAS), store
-        self.clock.previous_time_s, self.clock.clock_id = 0.0, 0
+        self.clock.previous_time_s, self.clock.clock_id, self.clock.uncounted_s = 0.0, 0, 0.0
         self._load_ledger(term, store.load())
 
     async def _write_changes(self, puts, deleted_keys, *_):
