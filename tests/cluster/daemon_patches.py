@@ -163,7 +163,7 @@ def release_another_node():
     from nodelease.scheduler.owners import urgent_pilots
 
     release_nodes = urgent_pilots.release_nodes
-    urgent_pilots.release_nodes = lambda ledger, run, pilot, nodes: release_nodes(
+    urgent_pilots.release_nodes = lambda ledger, run, pilot, nodes, **_: release_nodes(
         ledger, run, pilot, [node for node in run.nodes.values() if node not in nodes][:1]
     )
 

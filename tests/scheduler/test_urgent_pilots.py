@@ -11,6 +11,7 @@ from nodelease.protocol.resources import (
     UrgentPilotSpec,
     UrgentResize,
 )
+from nodelease.scheduler.ownership.states import Reclaiming
 from tests.scheduler.harness import Cluster
 from tests.scheduler.test_guaranteed_pool import GuaranteedCluster
 from tests.scheduler.test_pool import NODE_GROUPS
@@ -364,3 +365,38 @@ def test_resize_does_not_count_a_firm_node_that_is_already_lost(cluster):
     cluster.scheduler.handle_agent_disconnect(lost_name, cluster.now_s)
     answer = cluster.get_run(cluster.resize_urgent("scan", 3))
     assert (answer.status, len(answer.nodes), lost_name in answer.nodes) == ("granted", 3, False)
+
+
+def test_release_of_the_only_firm_node_spares_the_other_nodes():
+    cluster = PilotCluster(4)
+    cluster.demands["scan"] = 4
+    request_id = cluster.start_urgent("scan", 1, max_nodes=4)
+    cluster.advance_time(30)
+    [name] = cluster.get_run(request_id).nodes
+    epochs = {other: agent.epoch for other, agent in cluster.agents.items()}
+    assert cluster.count_nodes("scan") == 4
+    cluster.scheduler.release_nodes(cluster.scheduler.get_run("urgent", request_id), [name], cluster.now_s)
+    cluster.advance_time(5)
+    assert [other for other, epoch in epochs.items() if cluster.agents[other].epoch != epoch] == [name]
+    assert cluster.get_pilot("scan").state == "running"
+
+
+@pytest.mark.parametrize("cause", ["resize", "job"])
+def test_resize_withdraws_the_reclaims_of_its_own_nodes(cause):
+    cluster = PilotCluster(3)
+    cluster.demands["scan"] = 3
+    cluster.start_urgent("scan", 3 if cause == "resize" else 1, max_nodes=3)
+    cluster.advance_time(30)
+    cluster.publish_costs("scan", dict.fromkeys(cluster.agents, 100), dict.fromkeys(cluster.agents, 20))
+    if cause == "resize":
+        resize = PilotResize(nodes=1, max_nodes=1)
+        cluster.scheduler.resize_pilot(cluster.scheduler.get_pilot("scan"), resize, cluster.now_s)
+    else:
+        cluster.submit_job(2, 10)
+    cluster.advance_time(2)
+    assert sum(isinstance(node.state, Reclaiming) for node in cluster.scheduler.ledger.nodes.values()) == 2
+    epochs = [agent.epoch for agent in cluster.agents.values()]
+    request_id = cluster.resize_urgent("scan", 3, max_nodes=3)
+    cluster.advance_time(60)
+    assert cluster.get_run(request_id).status == "granted"
+    assert [agent.epoch for agent in cluster.agents.values()] == epochs

@@ -56,6 +56,7 @@ from nodelease.scheduler.ownership.invariants import check_invariants
 from nodelease.scheduler.ownership.notices import recover_notices
 from nodelease.scheduler.planner import Planner
 from nodelease.scheduler.planning.results import Scope
+from nodelease.scheduler.reconcile import spare_victims
 from nodelease.scheduler.records import MaintenanceRecord, Record
 from nodelease.scheduler.terms import build_unsent_terms
 from nodelease.scheduler.views import LedgerView
@@ -351,7 +352,9 @@ class Scheduler:
             run.record.account = budgets.select_account(ledger, spec.account, principal)
         if is_new_work and self._refuse_without_budget(run):
             return run
-        urgent_pilots.add_request(ledger, run, body, secret, is_admin=principal.role == "admin")
+        urgent_pilots.add_request(
+            ledger, run, body, secret, spare_victims, is_admin=principal.role == "admin"
+        )
         return self._plan_request(run)
 
     def _check_urgent_limits(
@@ -438,7 +441,7 @@ class Scheduler:
             run.transfer.is_cancelled = True  # It ends when the bridge has ended its job.
             ledger.mark_run(run)
         elif run.pilot and run.record.nodes:
-            urgent_pilots.release_nodes(ledger, run, run.pilot, list(run.nodes.values()))
+            urgent_pilots.release_nodes(ledger, run, run.pilot, list(run.nodes.values()), is_whole=True)
         elif run.owner in ledger.open_runs:
             run_ends.end_run(ledger, run, "cancelled", "released" if run.record.urgent else "cancelled")
         urgent_pilots.conclude_requests(ledger)

@@ -72,6 +72,15 @@ def close_handoff(ledger: Ledger, handoff: Handoff) -> None:
     ledger.request_plan()
 
 
+def spare_victims(ledger: Ledger, nodes: list[Node]) -> None:
+    """Take a pilot's `nodes` out of their handoffs, and withdraw their reclaims."""
+    for group in split_nodes(nodes, attrgetter("demand_id")):
+        if group[0].demand_id is not None:
+            _remove_nodes(ledger, ledger.handoffs[group[0].demand_id], group)
+            ledger.request_plan()
+    _withdraw_reclaims(ledger, nodes)
+
+
 def swap_victim(ledger: Ledger, node: Node, state: Reclaiming, replacement: Node) -> None:
     """Reclaim `replacement` instead of `node`, for the same demand and at the same time."""
     handoff = ledger.handoffs[state.cause]

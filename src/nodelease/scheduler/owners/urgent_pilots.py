@@ -6,6 +6,7 @@ The grant of a resize continues the pilot's previous request. journal/urgent-pil
 
 import hashlib
 from collections import Counter
+from collections.abc import Callable
 
 import msgspec
 from msgspec.structs import replace
@@ -23,7 +24,6 @@ from nodelease.scheduler.owners.limits import ACTIVE_STATES, check_user_limits
 from nodelease.scheduler.owners.run_ends import end_run
 from nodelease.scheduler.owners.submissions import add_run, create_urgent_run
 from nodelease.scheduler.owners.supervision import record_step
-from nodelease.scheduler.ownership.states import Owned
 from nodelease.scheduler.ownership.transitions import AssignRequest, apply_event, grant_nodes
 from nodelease.scheduler.planning.plan import create_schedule
 from nodelease.scheduler.planning.results import Scope
@@ -117,9 +117,15 @@ def count_added_nodes(ledger: Ledger, body: UrgentPilotSpec | UrgentResize) -> i
 
 
 def add_request(
-    ledger: Ledger, run: Run, body: UrgentPilotSpec | UrgentResize, secret: bytes, *, is_admin: bool
+    ledger: Ledger,
+    run: Run,
+    body: UrgentPilotSpec | UrgentResize,
+    secret: bytes,
+    spare_victims: Callable[[Ledger, list[Node]], None],
+    *,
+    is_admin: bool,
 ) -> None:
-    """A new pilot's process starts during the handoff."""
+    """A new pilot's process starts during the handoff. `spare_victims` gets the nodes that a pilot keeps."""
     if (pilot := find_resized_pilot(ledger, body)) is None:
         assert isinstance(body, UrgentPilotSpec)
         spec, user = _create_pilot_spec(body), run.record.user
@@ -135,7 +141,9 @@ def add_request(
     run.pilot, pilot.requests[run.owner] = pilot, run
     add_run(ledger, run)
     if run.missing_node_count and pilot.nodes:
-        apply_event(ledger, _select_own_nodes(ledger, run, pilot), AssignRequest(run.owner))
+        own_nodes = _select_own_nodes(ledger, run, pilot)
+        spare_victims(ledger, own_nodes)
+        apply_event(ledger, own_nodes, AssignRequest(run.owner))
     urgent = run.record.urgent
     assert urgent is not None
     min_node_count = (urgent.spec.min_nodes or body.nodes) - run.kept_node_count
@@ -161,7 +169,8 @@ def _select_own_nodes(ledger: Ledger, run: Run, pilot: Pilot) -> list[Node]:
     for node in reversed(pilots.sort_by_waste(ledger, own_nodes)):
         pool = schedule.claims.get_pool(node)
         is_suitable = pool in pools and node.maintenance_time_s >= pilot.end_time_s
-        if isinstance(node.state, Owned) and node.demand_id is None and is_suitable and quotas[pool] > 0:
+        is_available = node.drain is None and node.demand_id not in ledger.demands["urgent"]
+        if is_available and is_suitable and quotas[pool] > 0:
             quotas[pool] -= 1
             nodes.append(node)
     return nodes[: run.missing_node_count]
@@ -226,17 +235,22 @@ def require_latest_request(ledger: Ledger, run: Run) -> None:
             )
 
 
-def release_nodes(ledger: Ledger, run: Run, pilot: Pilot, nodes: list[Node]) -> None:
-    """Shrink the pilot by `nodes` of the granted `run`. It stops if it is to have no node."""
+def release_nodes(
+    ledger: Ledger, run: Run, pilot: Pilot, nodes: list[Node], *, is_whole: bool = False
+) -> None:
+    """Shrink the pilot by `nodes` of the granted `run`. It stops if it has no other node.
+
+    `is_whole` means that the user has named no node. That also stops a pilot that has only grown beyond them.
+    """
     spec, reason = pilot.record.spec, f"{run.owner} was released"
     is_complete = len(nodes) == len(run.nodes)
-    if len(nodes) >= spec.nodes or (is_complete and len(nodes) == len(pilot.nodes)):
+    if is_complete and (len(nodes) == len(pilot.nodes) or (is_whole and len(nodes) >= spec.nodes)):
         pilots.stop_pilot(ledger, pilot, reason)
     elif nodes:
         with surrender_nodes(ledger, pilot, nodes):
             pilots.fence_pilot_nodes(ledger, pilot, nodes, ledger.now_s + spec.notice_s)
         ledger.record_event("released", run.owner, nodes, detail="by a user")
-        count = spec.nodes - len(nodes)
+        count = max(1, spec.nodes - len(nodes))
         pilots.apply_resize(ledger, pilot, PilotResize(nodes=count, min_nodes=min(spec.min_nodes, count)))
 
 
