@@ -34,6 +34,7 @@ class Node:
     # Only `Ledger` writes the next four.
     quarantine: Quarantine | None = DISCONNECTED
     may_rejoin: bool = False  # Its quarantine is younger than `REJOIN_WAIT_S`.
+    silent_since_s: float | None = None  # Set and stored once its agent has been silent for that long.
     drain: Drain | None = None
     preferred_pilot: str | None = None  # The pilot that lost it, to which it is offered first.
     # What the plan has decided:

@@ -27,7 +27,7 @@ from nodelease.scheduler.losses import LossMeter
 from nodelease.scheduler.node_index import NodeIndex
 from nodelease.scheduler.node_sizes import add_node_size
 from nodelease.scheduler.outbox import Outbox, PeerRole
-from nodelease.scheduler.ownership.states import DISCONNECTED, Drain, Fenced, Quarantine
+from nodelease.scheduler.ownership.states import DISCONNECTED, SILENT, Drain, Fenced, Quarantine
 from nodelease.scheduler.planning.demands import (
     NO_RANK,
     Demand,
@@ -202,6 +202,8 @@ class Ledger:
         for node in node_index.disconnected_nodes:
             self.add_node(node)
         for node in node_index.linked_nodes:
+            if node.quarantine is None:
+                self._store_silence(node, None)
             if node.preferred_pilot:
                 self.pilots[node.preferred_pilot].preferred_nodes[node] = None
             if node.demand_id:
@@ -559,7 +561,9 @@ class Ledger:
         previous, node.quarantine = node.quarantine, quarantine
         if quarantine == previous:
             return
-        if quarantine is None:
+        if quarantine not in (SILENT, DISCONNECTED):
+            self._store_silence(node, None)
+        if quarantine is None or node.silent_since_s is not None:
             node.may_rejoin = False
             self._rejoin_deadlines_s.pop(node, None)
         elif previous is None or quarantine.kind == "lost_command":
@@ -579,6 +583,10 @@ class Ledger:
             if node.state.request and any(not run.record.nodes for run in pilot.requests.values()):
                 self.outbox.pilots[pilot] = None  # Its pending resize lacks one node more or less.
 
+    def _store_silence(self, node: Node, since_s: float | None) -> None:
+        if node.silent_since_s != since_s:
+            node.silent_since_s, self.outbox.stored_nodes[node] = since_s, None
+
     def _expire_rejoin_waits(self) -> None:
         while self._rejoin_deadlines_s:
             node, deadline_s = next(iter(self._rejoin_deadlines_s.items()))
@@ -587,6 +595,8 @@ class Ledger:
                 return
             del self._rejoin_deadlines_s[node]
             node.may_rejoin = False
+            if node.quarantine in (SILENT, DISCONNECTED):
+                self._store_silence(node, self.now_s - REJOIN_WAIT_S)
             self.availability.mark_node_dirty(node)
             self.request_plan(f"node {node.name} has not rejoined")
 

@@ -28,7 +28,7 @@ class NodeIndex:
         self.disconnected_nodes: dict[Node, None] = {}
         self.linked_nodes: dict[
             Node, None
-        ] = {}  # Those with a handoff, a preferred pilot, a loan or a request.
+        ] = {}  # Those with a handoff, a preferred pilot, a loan, a request or a stored silence.
         self._hellos = hellos
 
     def put_record(self, record: NodeRecord) -> None:
@@ -37,7 +37,8 @@ class NodeIndex:
         node = self.nodes[record.name] = load_node(record)
         if record.owner is not None:
             self.nodes_by_owner[record.owner][node.name] = node
-        if node.demand_id or node.preferred_pilot or record.loan_id is not None or record.request:
+        has_link = node.demand_id or node.preferred_pilot or record.loan_id is not None or record.request
+        if has_link or node.silent_since_s is not None:
             self.linked_nodes[node] = None
         self.update_connection(node.name)
 
@@ -53,7 +54,7 @@ class NodeIndex:
             node.quarantine, node.may_rejoin = None, False
             self.disconnected_nodes.pop(node, None)
         else:
-            node.quarantine, node.may_rejoin = DISCONNECTED, True
+            node.quarantine, node.may_rejoin = DISCONNECTED, node.silent_since_s is None
             self.disconnected_nodes[node] = None
         if node.quarantine is None and node.owner is not None and node.demand_id is None:
             self.awaited_names.discard(name)

@@ -85,6 +85,7 @@ class NodeRecord(StoredRecord):
     preferred_pilot: str | None = msgspec.field(default=None, name="home")
     drain_reason: str | None = None
     drain_time_s: float = 0.0  # When a pilot loses the drained node.
+    silent_since_s: float | None = None  # As in `Node`.
     is_unhealthy: bool = False  # The drain ends when the health hooks pass.
     fault_report: FaultReport | None = None  # The cause of `drain_reason`, which ends with it.
     # Each of the next two comes with a `drain_reason`, and ends with the node's holder.

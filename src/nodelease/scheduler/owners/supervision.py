@@ -462,7 +462,10 @@ def _is_outage(ledger: Ledger) -> bool:
         ledger.liveness.outage_check_time_s = now_s
         # Nodes that were cut off together have sent their last reports within one heartbeat interval.
         live_since_s = now_s - timeouts.node_timeout_s + timeouts.heartbeat_interval_s
-        times_s = [_get_silence_start(ledger, name) for name in ledger.nodes]
+        times_s = [
+            _get_silence_start(ledger, name) if node.silent_since_s is None else node.silent_since_s
+            for name, node in ledger.nodes.items()
+        ]
         live_count = sum(time_s > live_since_s for time_s in times_s)
         silent_count = sum(now_s - timeouts.outage_limit_s < time_s <= live_since_s for time_s in times_s)
         if silent_count > live_count:

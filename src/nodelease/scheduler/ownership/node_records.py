@@ -24,6 +24,7 @@ def build_record(node: Node) -> NodeRecord:
     state, drain = node.state, node.drain
     record = NodeRecord(node.name, node.description, state.epoch, state.version)
     record.demand_id, record.preferred_pilot = node.demand_id, node.preferred_pilot
+    record.silent_since_s = node.silent_since_s
     if isinstance(state, Granted):
         record.owner, record.boot_id, record.end_time_s = state.owner, node.granted_boot_id, state.end_time_s
         record.request = state.request
@@ -63,7 +64,7 @@ def load_node(record: NodeRecord) -> Node:
             state = Reclaiming(*grant, demand_id, record.reclaim_time_s)
     node = Node(record.name, record.description, state, record.boot_id, drain=_load_drain(record))
     node.demand_id, node.preferred_pilot = demand_id, record.preferred_pilot
-    node.has_open_notice = record.has_open_notice
+    node.has_open_notice, node.silent_since_s = record.has_open_notice, record.silent_since_s
     if isinstance(state, Granted) and state.owner.startswith("pilot:") and not (state.loan or state.request):
         node.preferred_pilot = None  # Release 0.3.1 set it at the reclaim, not at the fence.
     return node

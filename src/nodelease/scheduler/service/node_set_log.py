@@ -27,7 +27,7 @@ _NO_DESCRIPTION = NodeDescription("", 0)
 
 
 # The inputs of `build_record` for which a set has no list.
-_get_shared_fields = attrgetter("state", "drain", "demand_id", "has_open_notice")
+_get_shared_fields = attrgetter("state", "drain", "demand_id", "has_open_notice", "silent_since_s")
 
 
 @dataclass(eq=False)
