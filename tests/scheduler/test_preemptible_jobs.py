@@ -210,3 +210,16 @@ def test_cancellation_shortens_the_notice_of_a_preemption():
     cluster.send_report("n00")
     cluster.advance_time(1)
     assert (cluster.get_run(job_id).state, cluster.get_run(request_id).status) == ("cancelled", "granted")
+
+
+def test_exit_on_the_first_node_is_no_result_if_the_steps_were_signalled():
+    cluster = Cluster(2)
+    job_id = submit_preemptible_job(cluster, 2, is_once=True)
+    first_name = cluster.get_run(job_id).nodes[0]
+    agent = cluster.agents[first_name]
+    agent.has_unkillable_process = True
+    cluster.request_urgent(1, grace_s=10)
+    agent.has_unkillable_process, agent.exit_code = False, 0
+    cluster.send_report(first_name)
+    cluster.advance_time(1)
+    assert cluster.get_run(job_id).preemption_count == 1

@@ -322,9 +322,9 @@ class RunRecord(StoredRecord):
     @property
     def needs_restart(self) -> bool:
         is_lost = self.first_failure is not None and self.first_failure.state == "lost"
-        states = self.rank_states[:1] if self.spec.is_once else self.rank_states
-        # An agent reports no exit that follows its signal.
-        is_preempted = self.preempting_owner is not None and any(state != "exited" for state in states)
+        # An agent reports no exit that follows its own signal. Under `is_once`, the first node's exit may
+        # follow the signal to a step on another node, whose state is never "exited".
+        is_preempted = self.preempting_owner is not None and any(s != "exited" for s in self.rank_states)
         return is_preempted or (is_lost and self.may_restart)
 
     @property
