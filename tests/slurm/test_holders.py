@@ -24,6 +24,7 @@ def start_holder(monkeypatch):
     for name in ("SLURM_ARRAY_JOB_ID", "SLURM_ARRAY_TASK_ID", "SLURMD_NODENAME", "SLURM_CPUS_ON_NODE"):
         monkeypatch.setenv(name, "1")
     monkeypatch.setattr(holder, "load_site_config", lambda _: config)
+    monkeypatch.setattr(holder, "expect_site_id", lambda *_: True)
     monkeypatch.setattr(holder, "read_node_types", lambda name: {name: NodeType()})
     monkeypatch.setattr(holder, "read_clock_s", lambda: 0.0)
     monkeypatch.setattr(holder, "run_agent", lambda _, options: options)
