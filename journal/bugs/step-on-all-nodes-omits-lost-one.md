@@ -8,4 +8,7 @@
 
 **Fix.** The access names the lost nodes, and such a step is refused.
 
+A second test found that `nodelease exec` inside the run still omitted the node, once an extension had sent the addresses again. Later terms no longer give
+a lost node the empty address of one that has left, so that step fails when it connects.
+
 **Test.** `test_step_on_all_nodes_fails_after_the_loss_of_one` in `tests/launch/test_lost_steps.py`.

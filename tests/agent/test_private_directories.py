@@ -230,6 +230,11 @@ def test_site_refuses_private_directories_through_each_interface(start_cluster, 
             client.request_urgent(
                 ["touch", f"{path}/a"], nodes=1, deadline_s=60, walltime_s=60, working_directory=tmp_path
             )
+        (path / "job.sh").write_text("#!/bin/sh\n#SBATCH -t 1\n")  # Only the client reads it.
+        request = client.request_urgent(
+            [f"{path}/job.sh"], is_batch_script=True, deadline_s=60, working_directory=tmp_path
+        )
+        assert client.wait_for_urgent(request.id, timeout_s=TIMEOUT_S).state == "succeeded"
     options = {"working_directory": tmp_path, "payload_directory": path}
     with (
         Executor("tomo", cluster.client_config_path, **options) as executor,

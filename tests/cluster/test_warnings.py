@@ -100,6 +100,23 @@ def test_warned_run_succeeds_only_if_its_main_processes_were_the_recipients(
         assert {path.read_text() for path in Path().glob("*.saved")} == {"1"}
 
 
+@pytest.mark.parametrize(("target", "expected_exit_code"), [("auto", 128 + signal.SIGUSR1), ("main", 0)])
+def test_warning_fails_a_waiting_step_only_if_it_reaches_its_leftovers(client, target, expected_exit_code):
+    Path("rank").write_text(
+        "(while kill -0 $$ 2>&-; do sleep 0.02; done; sleep 0.3; : >rank.ready\n"
+        "until [ -e signalled ]; do sleep 0.02; done; sleep 0.3) &"
+    )
+    script = "trap ': >signalled' USR1; : >script.ready; until [ -e finish ]; do sleep 0.02; done"
+    terms = {"walltime_s": 600, "signal_number": signal.SIGUSR1, "notice_s": 1, "signal_target": target}
+    job = client.submit_job(["sh", "-c", script], nodes=1, **terms)
+    wait_until(Path("script.ready").exists, TIMEOUT_S, "the job started")
+    with subprocess.Popen([NODELEASE, "job", "exec", job.id, "--", "sh", "rank"]) as step:
+        send_warning(2)
+    Path("finish").touch()
+    client.wait_for_job(job.id, timeout_s=TIMEOUT_S)
+    assert step.returncode == expected_exit_code
+
+
 def test_every_interface_shows_an_interrupted_run(client):
     options = ("--nodes", 1, "--deadline", "1m", "--walltime", "10m", "--signal", "USR1", "--notice", "1s")
     run_cli(

@@ -61,3 +61,6 @@ def test_step_on_all_nodes_fails_after_the_loss_of_one(start_cluster, tmp_path, 
         with pytest.raises(ConflictError, match=f"has lost 1 of its 2 nodes, such as {request.nodes[1]}"):
             client.run_step(access, ["true"], all_nodes=True)
         assert client.run_step(access, ["true"]).exit_code == 0
+        client.extend_urgent(request.id, walltime_s=900)  # The first node gets the addresses again.
+        inner_step = client.run_step(access, [NODELEASE, "exec", "--", "true"])
+        assert inner_step.exit_code != 0 and request.nodes[1] in inner_step.stderr.decode()

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import os
 import resource
+import signal
 import socket
 import sys
 from collections import defaultdict
@@ -49,6 +50,8 @@ _MAX_GREETING_BYTES = 2**16
 _MAX_CAUSE_LENGTH = 500
 _STEP_COUNT_DELAY_S = 1.0
 _RESIDENT_SET_ERROR_KIB = 1024
+# They end no process, or the server gets them without a notice.
+_UNRECORDED_SIGNALS = {signal.SIGCHLD, signal.SIGCONT, signal.SIGPIPE, signal.SIGURG, signal.SIGWINCH}
 
 
 def run_server() -> None:
@@ -75,6 +78,7 @@ class StepServer:
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
         self._services: dict[str, WorldService] = {}  # By step id, until the step has ended here.
+        self._steps: set[StepProcesses] = set()
         self._left_indices: set[int] = set()
         self._external_step_ids: set[str] = set()
         self._pmi1_servers: dict[str, pmi1.Pmi1Server] = {}
@@ -93,6 +97,9 @@ class StepServer:
 
     async def run(self) -> None:
         """With `is_once`, no rank but the first ever exits, so the other nodes serve until the run ends."""
+        for signal_number in signal.valid_signals() - _UNRECORDED_SIGNALS:
+            if callable(signal.getsignal(signal_number)):
+                signal.signal(signal_number, self._handle_notice)
         async with self._tasks:
             self._loop.add_reader(self._control, self._receive_packet)
             await self._run_step(self._command_service, self._command_service.run())
@@ -101,6 +108,11 @@ class StepServer:
                 await self._step_ended.wait()
             self._pmix_server.close()
             os._exit(0)  # The threads of libpmix may call into the interpreter during its shutdown.
+
+    def _handle_notice(self, signal_number: int, _frame: object) -> None:
+        """The supervisor signals this process first, and only if it signals processes of the steps too."""
+        for step in self._steps:
+            step.record_signal(signal_number)
 
     async def _run_step(self, service: WorldService, work: Coroutine[None, None, None]) -> None:
         step_id = service.world.step.id
@@ -179,7 +191,9 @@ class StepServer:
                     self._change_step_count(1)
                     if request.is_external:
                         self._external_step_ids.add(request.step.id)
+                    self._steps.add(step)
                     await self._run_step(step.service, step.run())
+                    self._steps.remove(step)
                     self._external_step_ids.discard(request.step.id)
                     self._change_step_count(-1)
                 case JoinWorld() if service := await self._wait_for_step(request.step_id):

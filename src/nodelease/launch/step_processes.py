@@ -85,6 +85,11 @@ class StepProcesses:
         self._channel.send(StepEnded(self._kill_reason))
         await request_task  # Until the client has read everything and closed the channel.
 
+    def record_signal(self, signal_number: int) -> None:
+        """Fail each rank that waits for its leftover processes. A signal handler may call it."""
+        for group_id in self._last_signals:
+            self._last_signals[group_id] = signal_number
+
     async def _serve_requests(self) -> None:
         while (message := await self._channel.receive()) is not None:
             if isinstance(message, Input):
@@ -129,7 +134,7 @@ class StepProcesses:
     def _signal_ranks(self, signal_number: int) -> None:
         # A launcher, such as `timeout` or torchrun, cannot pass SIGKILL on to the groups that it has created.
         other_group_ids = _list_descendant_groups(self._pids) if signal_number == signal.SIGKILL else set()
-        self._last_signals = dict.fromkeys(self._last_signals, signal_number)
+        self.record_signal(signal_number)
         for group_id in (*self._pids, *other_group_ids - self._pids):
             with contextlib.suppress(OSError):
                 os.killpg(group_id, signal_number)

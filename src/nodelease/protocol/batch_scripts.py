@@ -237,7 +237,8 @@ def _translate_options(
         {name: str(value) for name, value in variables.items() if value},
     )
     command = Command(
-        (*interpreter, *command.argv),
+        # No node reads the script's file, and one would refuse its path in a private directory.
+        (*interpreter, os.path.basename(command.argv[0]), *command.argv[1:]),
         working_directory
         or os.path.join(command.working_directory, options.get("chdir", "")).rstrip("/")
         or "/",

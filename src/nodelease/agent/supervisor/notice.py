@@ -116,7 +116,9 @@ class Notice:
             self._reaper.interrupt_ranks()
         if command.signal_number in _STOP_SIGNALS:
             send_signal(main_pid, signal.SIGCONT)
-        if self._get_target(attempt) == "main":
+        if attempt.start.is_step_server and pids == [main_pid]:
+            pass  # It would take the signal for one that has reached its steps.
+        elif self._get_target(attempt) == "main":
             with contextlib.suppress(ProcessLookupError):  # A container's program is not stopped.
                 linux.queue_signal(program_pid, command.signal_number)  # `nodelease exec` forwards only this.
         else:

@@ -3,7 +3,7 @@
 from nodelease.protocol.errors import ConflictError, ForbiddenError
 from nodelease.protocol.launch import RunAccess
 from nodelease.scheduler.api.call import Call
-from nodelease.scheduler.owners.runs import derive_run_secret, format_launch_address
+from nodelease.scheduler.owners.runs import derive_run_secret, format_launch_address, is_rank_lost
 
 
 async def get_run_access(call: Call) -> RunAccess:
@@ -19,11 +19,7 @@ async def get_run_access(call: Call) -> RunAccess:
         raise ConflictError(f"{run.owner} is {state}; a step needs a running command")
     nodes = call.scheduler.ledger.nodes
     addresses = [format_launch_address(nodes[name]) if name in run.ranks else "" for name in record.nodes]
-    lost_nodes = tuple(
-        record.nodes[index]
-        for index, state in enumerate(record.rank_states)
-        if state in ("lost", "not_started") and index not in record.released_ranks
-    )
+    lost_nodes = tuple(name for index, name in enumerate(record.nodes) if is_rank_lost(run, index))
     spec = record.spec
     return RunAccess(
         derive_run_secret(run), record.nodes, addresses, spec.ranks_per_node, spec.is_once, lost_nodes

@@ -32,6 +32,9 @@ from nodelease.scheduler.ownership.transitions import grant_nodes
 
 MAX_NAMED_NODE_COUNT = 20  # In an error message.
 
+# Of a later address, an agent reads only whether it is empty. Steps then omit that node without an error.
+_LOST_ADDRESS = "lost"
+
 
 def recover_runs(ledger: Ledger) -> None:
     for run in ledger.runs.values():
@@ -131,6 +134,11 @@ def get_rank_state(run: Run, node: Node) -> RankState | None:
     return None if index is None else run.record.rank_states[index]
 
 
+def is_rank_lost(run: Run, index: int) -> bool:
+    """Return whether a step on all nodes must fail for lack of this one, which no user has released."""
+    return run.record.rank_states[index] in ("lost", "not_started") and index not in run.record.released_ranks
+
+
 def add_run_terms(ledger: Ledger, run: Run, nodes: list[Node], terms: SetTerms[str], grant: Grant) -> None:
     """Complete `terms` and its message `grant`. `run` owns `nodes`, whose ranks have one state."""
     record, spec, timeout_s = run.record, run.record.spec, ledger.timeouts.node_timeout_s
@@ -145,6 +153,8 @@ def add_run_terms(ledger: Ledger, run: Run, nodes: list[Node], terms: SetTerms[s
         peer_ranks = {peer for node in nodes for peer in list_peer_indices(run.ranks[node.name], node_count)}
     peers = ((rank, run.nodes.get(record.nodes[rank])) for rank in peer_ranks)
     terms.launch_addresses = {rank: format_launch_address(peer) if peer else "" for rank, peer in peers}
+    if rank_state == "running":
+        terms.launch_addresses |= {rank: _LOST_ADDRESS for rank in peer_ranks if is_rank_lost(run, rank)}
     output_prefix, terms.output_suffix = _split_output_path(ledger, run, record.restart_count)
     grant.notice_s = 0.0 if run.is_warning_cancelled else spec.notice_s
     grant.signal_number = spec.signal_number
