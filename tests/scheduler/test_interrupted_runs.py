@@ -101,14 +101,17 @@ def test_warning_is_cancelled_once_every_main_process_has_exited(cluster, is_onc
     assert [cluster.agents[each].grant.notice_s for each in nodes] == [0, 0]
 
 
-def test_other_nodes_of_a_script_that_has_exited_with_0_have_not_timed_out(cluster):
+@pytest.mark.parametrize("indices", [(0, 1), (1, 0)])
+def test_other_nodes_of_a_script_that_has_exited_with_0_have_not_timed_out(cluster, indices):
     run_id, nodes = cluster.start_run("job", 2, is_once=True)
     cluster.run_for(cluster.get_run(run_id).walltime_s - 3)
     for name in nodes:
         cluster.agents[name].is_muted = True
     cluster.run_for(2.5)
-    send_report(cluster, nodes[1], state="ended", end_reason="end_time")
-    send_report(cluster, nodes[0], state="ended", end_reason="end_time", exit_code=0, is_interrupted=True)
+    cluster.agents[nodes[1]].is_muted = False  # If the first node reports first, it must get its Revoke.
+    fields = [{"exit_code": 0, "is_interrupted": True}, {}]
+    for index in indices:
+        send_report(cluster, nodes[index], state="ended", end_reason="end_time", **fields[index])
     cluster.run_for(1)
     job = msgspec.json.decode(msgspec.json.encode(cluster.get_run(run_id)), type=Job)
     assert (job.state, [rank.state for rank in job.ranks]) == ("interrupted", ["exited", "killed"])
