@@ -4,7 +4,8 @@ Each message to or from an agent and each commit is a point at which a fault may
 the errors of cluster time that `time_model` allows. Besides the invariants of `Node`:
 
 epoch_reuse:    an epoch of a node is issued to two owners, or after a higher one.
-start_deadline: an urgent command starts after its deadline in true time, or without being granted.
+start_deadline: an urgent command starts after its deadline in true time, or without being granted, or is
+                granted without a start. `unavailable` is right only if the agents have died with the news.
 loan_return:    a borrower's process runs after the return time that it was offered, in true time.
 firm_command:   a command is killed before its walltime, although its agent has not restarted.
 """
@@ -81,6 +82,8 @@ class Link:
 class Cluster:
     def __init__(self, schedule, node_count):
         self.schedule, self.now_s, self.situations = schedule, 0.0, set()
+        self.urgent_boot_ids = {}  # By each node on which the urgent command has started.
+        self.informed_scheduler = None  # The latest that has received a report of such a start.
         self.nodes = {f"n{index}": Node() for index in range(node_count)}
         self.links = {}
         self.scheduler, self.store, self.term = None, {}, 0
@@ -211,6 +214,8 @@ class Cluster:
         if recipient == "agent":
             self._deliver_to_agent(name, message)
         elif self.scheduler:
+            if name in self.urgent_boot_ids and getattr(message, "is_started", False):
+                self.informed_scheduler = self.scheduler
             self.scheduler.handle_agent_message(name, message, self.cluster_time_s)
 
     def _deliver_to_agent(self, name, message):
@@ -236,6 +241,8 @@ class Cluster:
     def _record_command_start(self, name, owner):
         node = self.nodes[name]
         deadline_s, walltime_s = self.deadlines_s[owner]
+        if owner == "urgent:b":
+            self.urgent_boot_ids[name] = node.boot_id
         require(
             self.now_s <= deadline_s, "start_deadline", f"{owner} starts at {self.now_s}, after {deadline_s}"
         )
@@ -324,8 +331,14 @@ class Cluster:
             LedgerView(self.scheduler.ledger, 0.0).build_run(self.scheduler.get_run("urgent", "b")).status
         )
         is_started = "urgent:b starts" in self.situations
+        is_start_unknown = self.informed_scheduler is not self.scheduler and all(
+            self.nodes[name].boot_id != boot_id for name, boot_id in self.urgent_boot_ids.items()
+        )
+        expected_statuses = ["granted", *["unavailable"] * is_start_unknown]
         require(
-            status == "granted" or not is_started, "start_deadline", f"urgent:b has started and is {status}"
+            status in expected_statuses if is_started else status != "granted",
+            "start_deadline",
+            f"urgent:b has {is_started=} and is {status}",
         )
         self.situations.add(f"urgent:b is {status}")
 
