@@ -45,7 +45,7 @@ under `--cgroups`. Ranks and steps share the init's cgroup, and an agent in a Sl
 | A cgroup with `memory.oom.group` for ranks | It adds two migrations to each handoff, and does nothing without `--cgroups` |
 | Read the victim's pid from the kernel's log | It needs privileges, and the pid is gone by then |
 | Blame the attempt with the largest `ru_maxrss` | A guess. That value lacks a victim for which its parent did not wait |
-| Repeat every suspect as `lost` | The culprit is repeated too, and makes its neighbors suspects again |
+| Repeat every suspect as `lost` | The culprit is repeated too, and makes its neighbors suspects again. So only [exits with 0, three times](bugs/oom-kill-fails-other-tasks.md) |
 | **Compare the `oom_kill` counter of the smallest enclosing memory cgroup at the start and at the end** | Chosen. It is one `pread` at each, on cgroup v1 and v2, and needs no privileges. Without a memory cgroup it is that of `/proc/vmstat` |
 
 The counter names no victim, so innocent neighbors can fail, with the reason. That is the price of no false success.
@@ -53,7 +53,7 @@ The counter names no victim, so innocent neighbors can fail, with the reason. Th
 To lower it, a task that itself ended with -9 or 137 at first accounted for one kill. That was a guess, and it let a truncated pipeline
 succeed in two ways. The task took the only kill since a neighbor's start, although its own was an earlier one; taking the earliest fixed that.
 And a task that `timeout -s KILL` had ended took a neighbor's kill, which a sweep with limits on both time and memory makes likely. Nothing that
-the init can read tells those two deaths apart, so the attribution was removed. Without `--cgroups`, one kill now fails every command of its node.
+the init can read tells those two deaths apart, so the attribution was removed. Without `--cgroups`, one kill now voids every command of its node.
 
 In the guest, a rank under `--cgroups` and a task without it had exit code 0 before the change, and have 137 after it, as does a step.
 

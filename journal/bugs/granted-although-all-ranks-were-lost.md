@@ -13,6 +13,7 @@ different machines, so the last report or the answer can be the message that a f
 One that followed a single kill of the leader, with a deadline of 30 s, is not explained by that and was not traced.
 
 **Test.** `tests/scheduler/test_missed_starts.py::test_request_whose_ranks_are_all_lost_before_their_start_is_not_granted`.
+`test_request_whose_ranks_all_run_is_granted_by_its_deadline` shows what remains, and is expected to fail.
 
 **A check was wrong.** The exhaustive search required `granted` after every start, also if the only agent had died with its report. The leader cannot tell that from a death
 just before the start, so the check demanded this bug. It now accepts `unavailable` in exactly that case, and also rejects `granted` without a start.

@@ -21,3 +21,4 @@ would separate only the `EXIT` trap as well, and would block a trap that closes 
 
 **Tests.** `test_reader_does_not_commit_the_output_of_a_shell_that_dies_after_its_exit_trap`, and the cases `reader_that_commits`
 and `exit_trap_with_a_reader_in_a_subshell` in `tests/agent/test_signal_targets.py`.
+`test_reader_does_not_commit_the_output_of_a_shell_whose_trap_exits` shows what remains, and is expected to fail.

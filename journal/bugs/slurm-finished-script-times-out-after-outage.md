@@ -22,3 +22,4 @@ the first duration is over 2 s below `EndTime` less `StartTime`.
 
 **Tests.** `test_success_counts_if_it_provably_precedes_the_timeout`, and with a real Slurm
 `tests/reproductions/slurm/finished_script_times_out_after_controller_outage.py`.
+`test_success_before_the_timeout_counts_after_a_restart_of_the_bridge` shows what remains, and is expected to fail.

@@ -11,3 +11,4 @@ remains possible after a longer request or a failover, but a third needs another
 The oracle's check for idle nodes allows exactly that period; 1 of its first 6,000 seeds needs it.
 
 **Test.** `tests/scheduler/test_backfill.py::test_job_that_loses_a_node_to_a_request_keeps_the_others_for_a_grace`.
+`test_job_that_loses_a_node_to_a_request_reclaims_no_node_twice` shows what remains, and is expected to fail.

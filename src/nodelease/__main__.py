@@ -4,6 +4,7 @@ import gc
 import sys
 
 from nodelease.deferred_imports import defer_imports
+from nodelease.standard_streams import replace_closed_streams
 
 # An urgent request waits for the imports of Typer and `http.client`, and uses none of these.
 _DEFERRED_MODULE_NAMES = (
@@ -15,6 +16,7 @@ _SUBMITTING_NOUNS = ("urgent", "job", "task", "pilot")  # The others include dae
 
 def start_command() -> None:
     """Keep the garbage collector from scanning the imported modules, during their import and at the exit."""
+    replace_closed_streams()
     if sys.argv[1:3] == ["agent", "run"] and "--service" not in sys.argv:
         # Only modules that its children never use, because their account may be unable to read them.
         with defer_imports("base64", "difflib", "ipaddress", "locale", "ntpath"):

@@ -155,3 +155,16 @@ print(socket.gethostname(), *(socket.gethostbyname(name) for name in ("node0001"
             assert output.split() == [node, *addresses, "127.0.0.1"]
     cluster.stop(delete_data=True)
     assert not cluster.state_directory.exists()
+
+
+def test_deleted_tmpdir_without_private_directories_exists_for_the_next_task():
+    async def run_test():
+        async with open_site() as site:
+            with site.config_path.open("a") as file:
+                file.write("node = {private_directories = []}")
+            await site.start_daemon()
+            pilot = await site.grant_to_pilot(1)
+            await run_script(pilot, 1, 'rmdir "$TMPDIR"')
+            assert await run_script(pilot, 2, "mktemp")
+
+    asyncio.run(run_test())

@@ -54,6 +54,7 @@ def test_attempt_with_a_killed_child_fails_and_the_next_succeeds(is_worker):
                 command = Command(argv, str(site.work_directory), worker_request=request)
                 pilot.send(Launch(pilot.create_authority(), AttemptId(task_id, 1), command))
                 outcomes.append(await pilot.receive_outcome(task_id))
+            assert [outcome.is_oom_suspect for outcome in outcomes] == [False, True, False]
             return [(outcome.exit_code, outcome.kill_reason) for outcome in outcomes]
 
     assert asyncio.run(run_test()) == [(0, ""), (OOM_EXIT_CODE, SHARED_OOM_REASON), (0, "")]
@@ -89,6 +90,7 @@ def test_killed_task_does_not_account_for_the_later_kill_in_another():
             for task_id in (1, 2):
                 (site.work_directory / f"finish.{task_id}").touch()
                 outcome = await pilot.receive_outcome(task_id)
+                assert outcome.is_oom_suspect == (task_id == 2)
                 assert (outcome.exit_code, outcome.kill_reason) == (OOM_EXIT_CODE, SHARED_OOM_REASON)
 
     asyncio.run(run_test())

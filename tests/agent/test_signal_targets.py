@@ -318,6 +318,12 @@ def test_reader_does_not_commit_the_output_of_a_shell_that_dies_after_its_exit_t
     assert run_reclaimed_script(script, TERM, "auto", "marker")[1] is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a checkpoint")
+def test_reader_does_not_commit_the_output_of_a_shell_whose_trap_exits():
+    script = "trap exit TERM; exec > >(cat >out && : >marker); echo row; await_file out; block"
+    assert run_reclaimed_script(script, TERM, "auto", "marker")[1] is None
+
+
 @pytest.mark.parametrize(
     ("script", "target"),
     [

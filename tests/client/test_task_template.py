@@ -91,6 +91,15 @@ def test_line_template_has_escapes(tmp_path):
     assert task.command == ("fit", "{{a}}", "{text}", "{.}{{a}}")
 
 
+def test_line_template_has_a_literal_pair_of_braces(tmp_path):
+    (path := tmp_path / "scans.txt").write_text("a\n")
+    template = TaskSpec(command=("sh", "-c", 'find "$1" -exec fit {{}} +', "{{}}{}", "{}"))
+    ((_, task),) = expand_lines(path, template)
+    assert task.command == ("sh", "-c", 'find "$1" -exec fit {} +', "{}a", "a")
+    with pytest.raises(InvalidInputError, match="no placeholder"):
+        list(expand_lines(path, TaskSpec(command=("fit", "{{}}"))))
+
+
 def expand_value(tmp_path, value):
     (path := tmp_path / "scans.csv").write_text(f"value;unused\n{value};1,5\n")
     ((_, task),) = expand_rows(path, TaskSpec(command=("fit", "{value}")))

@@ -16,9 +16,8 @@ from tests.cluster.support import inject_fault
 from tests.cluster.test_gateways import find_leader
 
 
-@pytest.mark.parametrize("method_name", ["wait_for_turn", "announce_arrival"])
-def test_refusal_is_final_across_a_restart_of_the_leader(start_cluster, patch_daemons, tmp_path, method_name):
-    flag_path, output_path = tmp_path / "is_overloaded", tmp_path / "output"
+def patch_intake(patch_daemons, flag_path, method_name):
+    """The leader is overloaded while `flag_path` exists."""
     patch_daemons(
         "import sys",
         "if 'nodelease.local.launcher' in sys.orig_argv:",
@@ -31,6 +30,23 @@ def test_refusal_is_final_across_a_restart_of_the_leader(start_cluster, patch_da
         "    from nodelease.scheduler.api import frontend",
         "    frontend.STATUS_LIFETIME_S = 3600",
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such refusals are stored outside the ledger")
+def test_list_of_requests_has_a_refusal_for_overload(start_cluster, patch_daemons, tmp_path):
+    (flag_path := tmp_path / "is_overloaded").touch()
+    patch_intake(patch_daemons, flag_path, "wait_for_turn")
+    with Client(start_cluster(1, 1, replicas=1).client_config_path, timeout_s=60) as client:
+        refusal = client.request_urgent(["true"], nodes=1, deadline_s=60, walltime_s=60)
+        if "overloaded" not in (refusal.reason or ""):
+            pytest.fail(f"{refusal} is no refusal for overload")
+        assert refusal.id in [request.id for request in client.list_urgent(states=["refused"])]
+
+
+@pytest.mark.parametrize("method_name", ["wait_for_turn", "announce_arrival"])
+def test_refusal_is_final_across_a_restart_of_the_leader(start_cluster, patch_daemons, tmp_path, method_name):
+    flag_path, output_path = tmp_path / "is_overloaded", tmp_path / "output"
+    patch_intake(patch_daemons, flag_path, method_name)
     cluster = start_cluster(1, 1, replicas=1)
     with Client(cluster.client_config_path, timeout_s=60) as client:
 

@@ -33,6 +33,17 @@ def test_step_under_nohup_gets_no_sighup(client):
         assert process.wait(TIMEOUT_S) == 0
 
 
+def test_step_ends_with_closed_streams_and_at_the_end_of_a_terminals_input(client):
+    script = """
+        nodelease exec -- cat <&-; echo input $?
+        $NODELEASE_RSH $(head -n 1 $NODELEASE_HOSTFILE) cat <&-; echo remote $?
+        nodelease exec -- sh -c 'echo text >&2; exit 3' 2>&-; echo error $?
+        printf 'a\\nb' | nodelease exec --pty -- sh -c 'cat >first; cat' >/dev/null; echo terminal $?
+    """
+    assert run_script(client, script)[1].splitlines() == ["input 0", "remote 0", "error 3", "terminal 0"]
+    assert Path("first").read_text() == "a\nb"
+
+
 def test_step_gets_what_its_script_has_exported_and_otherwise_its_nodes_tmpdir(client):
     step = f"{NODELEASE} exec --node $(tail -n 1 $NODELEASE_HOSTFILE) -- printenv"
     script = (

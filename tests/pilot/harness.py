@@ -50,6 +50,7 @@ class Node:
         self.reaches_permits = True  # Also while it is partitioned.
         self.is_broken = False  # Each command exits with 1 at once.
         self.node_error = ""
+        self.oom_suspect_count = 0  # Of the next exits with 0.
         self.exits_on_signal = False  # On that of a preemption.
         self.spool = {}
         self.processes = {}  # Attempt id to (start time, end time, exit code).
@@ -80,6 +81,9 @@ class Node:
                 outcome = msgspec.structs.replace(outcome, node_error=self.node_error or "repaired")
             if exit_code == MISSING_DIRECTORY_EXIT_CODE:
                 outcome = msgspec.structs.replace(outcome, node_error="ENOENT", is_directory_missing=True)
+            if (kind, exit_code) == ("exited", 0) and self.oom_suspect_count:
+                self.oom_suspect_count -= 1
+                outcome = msgspec.structs.replace(outcome, exit_code=137, is_oom_suspect=True)
             if kind == "reclaimed" and self.fence.active_grant is not None:
                 outcome = msgspec.structs.replace(outcome, is_preempted=True)
             self.spool[attempt_id] = outcome

@@ -50,6 +50,20 @@ def test_nodes_extend_their_leases_for_at_most_the_outage_limit(harness):
     assert list_busy_nodes(harness) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the file system can revoke a permit")
+def test_task_of_a_dead_node_is_repeated_soon_although_the_output_directory_hangs():
+    harness = Harness(slots=1)
+    harness.submit(create_task(1000))
+    harness.grant("n0")
+    harness.run_for(3)
+    harness.pilot.reaches_permits = harness.nodes["n0"].reaches_permits = False
+    harness.nodes["n0"].is_partitioned = True
+    harness.nodes["n0"].restart()
+    harness.grant("n1")
+    harness.run_for(TIMEOUTS.outage_limit_s)
+    assert len(harness.starts) == 2
+
+
 @pytest.mark.parametrize("outage_s", [0, TIMEOUTS.outage_limit_s / 2])
 @pytest.mark.parametrize("reaches_permits", [True, False])
 def test_task_of_a_node_that_reaches_only_the_file_system_is_repeated_after_its_end(

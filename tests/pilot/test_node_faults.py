@@ -5,7 +5,7 @@ import random
 import pytest
 
 from nodelease.pilot.dispatch.retries import LAST_ATTEMPT_WAIT_S
-from nodelease.pilot.queue.attempt_limits import MAX_NODE_ERROR_COUNT
+from nodelease.pilot.queue.attempt_limits import MAX_NODE_ERROR_COUNT, MAX_OOM_SUSPECT_COUNT
 from nodelease.protocol.allocation import Accept, Offer, Release, Renew
 from tests.pilot.calls import explain_task
 from tests.pilot.harness import MISSING_DIRECTORY_EXIT_CODE, TIMEOUTS, Harness, create_task
@@ -40,6 +40,40 @@ def test_broken_node_fails_few_tasks_without_retries_before_any_success():
     harness.run_for(500)
     assert 0 < harness.queue.counts["failed"] < 20
     assert "n0 starts fewer tasks" in harness.list_messages(Renew)[-1].wait_reason
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failure is final before the node is judged")
+def test_broken_node_fails_no_task_without_retries():
+    harness = start_harness(create_task(1, 200), broken_nodes=["n0"])
+    harness.run_until_finished()
+    assert harness.queue.counts["succeeded"] == 200
+
+
+@pytest.mark.parametrize(
+    ("kill_count", "expected_state"),
+    [(1, "succeeded"), (MAX_OOM_SUSPECT_COUNT, "succeeded"), (1000, "failed")],
+)
+def test_exit_with_0_beside_an_oom_kill_uses_no_retry_up_to_a_limit(kill_count, expected_state):
+    harness = start_harness(create_task(1), node_count=1)
+    harness.nodes["n0"].oom_suspect_count = kill_count
+    harness.run_until_finished()
+    assert harness.queue.counts[expected_state] == 1
+    assert len(harness.starts) == min(kill_count, MAX_OOM_SUSPECT_COUNT) + 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the suspects of a kill run together again")
+def test_task_beside_one_that_loses_a_child_to_the_oom_killer_in_each_attempt_succeeds():
+    """Task 1 is the cause, so an attempt of task 2 is a suspect only if it has run beside task 1."""
+    harness = start_harness(create_task(1, 2), node_count=1)
+    node = harness.nodes["n0"]
+
+    def count_suspects():
+        task_ids = [attempt_id.task_id for attempt_id in node.processes]
+        node.oom_suspect_count = len(task_ids) if 1 in task_ids else 0
+        return harness.queue.counts["failed"] + harness.queue.counts["succeeded"] == 2
+
+    harness.run_until(count_suspects)
+    assert harness.queue.counts["succeeded"] == 1
 
 
 def test_faulty_node_is_declined_if_the_scheduler_offers_it_again():

@@ -46,6 +46,27 @@ def test_job_that_loses_a_node_to_a_request_keeps_the_others_for_a_grace(request
     assert cluster.get_run(job_id).state == "running"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="emptied nodes are kept only for one grace")
+@pytest.mark.parametrize(("request_s", "has_failover"), [(100, False), (10, True)])
+def test_job_that_loses_a_node_to_a_request_reclaims_no_node_twice(request_s, has_failover):
+    cluster = Cluster(10, lends_nodes=False, reclaim_grace_s=30)
+    cluster.start_pilot("a", 1, max_nodes=10)
+    for agent in cluster.agents.values():
+        agent.has_unkillable_process = True  # Until the request has arrived.
+    cluster.submit_job(8, 600)
+    request_id = cluster.request_urgent(2, walltime_s=600)
+    for name, agent in cluster.agents.items():
+        agent.has_unkillable_process = False
+        cluster.send_report(name)
+    if has_failover:
+        cluster.elect_leader()
+    cluster.advance_time(request_s)
+    node_count = len(cluster.list_nodes_of("pilot:a"))
+    cluster.finish_run(request_id)
+    cluster.advance_time(3)
+    assert len(cluster.list_nodes_of("pilot:a")) >= node_count
+
+
 def test_higher_priority_starts_first():
     cluster = Cluster(2)
     cluster.submit_job(2, 10)

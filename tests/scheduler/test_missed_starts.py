@@ -52,3 +52,15 @@ def test_request_is_granted_once_its_restart_runs():
 def test_idle_node_replaces_one_whose_agent_stops_before_the_start():
     request, _ = request_beside_a_stopping_agent()
     assert (request.status, [rank.state for rank in request.ranks]) == ("granted", ["running", "running"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a node's report confirms its start")
+def test_request_whose_ranks_all_run_is_granted_by_its_deadline():
+    cluster = SupervisedCluster(2)
+    agent, send_report = cluster.agents["n00"], cluster.send_report
+    cluster.send_report = lambda name: None if name == "n00" and agent.grant else send_report(name)
+    run_id, nodes = cluster.start_run("urgent", 2, deadline_s=5)
+    cluster.run_for(5)
+    if not all(cluster.agents[name].grant for name in nodes):
+        pytest.fail("a rank has not started")
+    assert cluster.get_run(run_id).status == "granted"

@@ -287,6 +287,15 @@ def test_advance_notice_signals_no_task_for_a_request_that_an_idle_node_cannot_r
     assert cluster.list_nodes_of("pilot:a") == ["n00"] and len(cluster.agents["n00"].revocations) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dry run omits only the failed lookups")
+def test_dry_run_omits_a_node_whose_lookup_hangs():
+    cluster = create_cluster(4, 0, {0: None})
+    spec = UrgentSpec(id="u", nodes=4, command=COMMAND, deadline_s=5, walltime_s=60)
+    check = cluster.scheduler.check_program(spec, "user", cluster.now_s)
+    cluster.advance_time(2)
+    assert not cluster.scheduler.estimate_urgent(spec, "user", cluster.now_s, check).is_feasible
+
+
 @pytest.mark.parametrize("error", ["", ERROR])
 def test_dry_run_asks_a_sample(error):
     cluster = create_cluster(errors=dict.fromkeys(range(20), error))

@@ -372,6 +372,17 @@ def test_state_of_the_script_decides_the_report(job_state, script_state, expecte
 def test_success_counts_if_it_provably_precedes_the_timeout(
     exit_delay_s, is_bridge_restarted, expected_state
 ):
+    report = report_timed_out_success(exit_delay_s, is_bridge_restarted)
+    assert report.state == expected_state
+    assert expected_state == "succeeded" or "its script exited with 0" in report.reason
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the time of the release is not stored")
+def test_success_before_the_timeout_counts_after_a_restart_of_the_bridge():
+    assert report_timed_out_success(10, is_bridge_restarted=True).state == "succeeded"
+
+
+def report_timed_out_success(exit_delay_s, is_bridge_restarted):
     driver = Driver()
     driver.jobs, driver.script_states = [HELD_JOB], {"scan.5": "pending"}
     driver.set_transfer(job_id="9", nodes=["n1", "n2"])
@@ -387,8 +398,7 @@ def test_success_counts_if_it_provably_precedes_the_timeout(
     driver.now_s, driver.jobs = released_at_s + 80, [replace(HELD_JOB, state="failed", timeout_after_s=75)]
     driver.run_until_change(5)
     [report] = driver.report.transfers
-    assert report.state == expected_state
-    assert expected_state == "succeeded" or "its script exited with 0" in report.reason
+    return report
 
 
 @pytest.mark.parametrize(("job_state", "remaining_s"), [("running", 2), ("failed", 100), (None, 100)])

@@ -98,6 +98,11 @@ def test_type_of_node_that_slurm_rejects_is_excluded(find_nodes, candidates):
     assert names == NAMES[1:]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Slurm's test counts as a further job")
+def test_script_at_the_limit_of_submitted_jobs_gets_no_nodes_that_slurm_would_reject(find_nodes):
+    assert find_nodes([], error="QOSMaxSubmitJobPerUserLimit") != NAMES
+
+
 def test_only_a_verdict_of_slurm_refuses_a_script(find_nodes):
     assert find_nodes([]) == "Slurm cannot start the script on any nodes: not available"
     assert find_nodes([], error="QOSMaxSubmitJobPerUserLimit") == NAMES

@@ -14,8 +14,8 @@ from nodelease.client.task_file import iterate_lines
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.protocol.tasks import TaskSpec
 
-_LINE_PLACEHOLDER = re.compile(r"\{()\}")
-_ESCAPE = re.compile(r"\{(\{[^{}]+\})\}")
+_ESCAPE = re.compile(r"\{(\{[^{}]*\})\}")
+_LINE_BRACES = re.compile(_ESCAPE.pattern + r"|\{\}")  # (escaped text, or None for the placeholder)
 _PARALLEL_PLACEHOLDER = re.compile(r"\{(\.|/|//|/\.|#)\}")  # Those of GNU parallel.
 _BRACES = re.compile(r"\{\{([^{}]+)\}\}|\{([^{}]+)\}")  # (escaped text, text)
 # Text in braces that is meant as a column, unlike JSON, an awk program or a regular expression's count.
@@ -38,17 +38,28 @@ _LOCALIZED_NUMBER = re.compile(
 
 def expand_lines(path: PathLike, template: TaskSpec) -> Iterator[tuple[int, TaskSpec]]:
     """Yield each task with its line number. `{}` is a line without its surrounding whitespace."""
-    _reject_script_placeholders(template.command, _LINE_PLACEHOLDER.findall, "{}")
+    _reject_script_placeholders(template.command, lambda text: _split_line_text(text)[1::2], "{}")
     texts = _list_texts(template)
     for text in texts:
         if match := _PARALLEL_PLACEHOLDER.search(_ESCAPE.sub(" ", text)):
             raise InvalidInputError(f"{match[0]} in {text!r} is not a placeholder; only {{}} is replaced")
-    if not any("{}" in text for text in texts):
+    parts = {text: _split_line_text(text) for text in texts if "{" in text}
+    if all(len(each) == 1 for each in parts.values()):
         raise InvalidInputError(f"command={list(template.command)} has no placeholder {{}}")
-    parts = {text: _LINE_PLACEHOLDER.split(_ESCAPE.sub(r"\1", text)) for text in texts if "{" in text}
     for line_number, line in enumerate(iterate_lines(path), start=1):
         if value := line.strip():
             yield line_number, _fill_template(template, parts, {"": value})
+
+
+def _split_line_text(text: str) -> list[str]:
+    """Return the literal parts of `text`, with "" for each placeholder between them."""
+    parts = [""]
+    for piece in _LINE_BRACES.split(text):
+        if piece is None:
+            parts += ["", ""]
+        else:
+            parts[-1] += piece
+    return parts
 
 
 def expand_rows(path: PathLike, template: TaskSpec) -> Iterator[tuple[int, TaskSpec]]:

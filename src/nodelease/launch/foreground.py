@@ -29,6 +29,7 @@ FORWARDED_SIGNALS = {
 LOSS_TIMEOUT_S, LOSS_POLL_INTERVAL_S = 60.0, 0.2
 _DEFAULT_TERMINAL_SIZE = (24, 80)
 _READ_BYTES = 2**16
+_END_OF_FILE_CHARACTER, _END_OF_FILE_INTERVAL_S = b"\x04", 0.2
 _SUPERVISOR_SENDER = (0, 0)  # `si_pid` and `si_code` of a kill(2) from outside the PID namespace.
 
 
@@ -97,9 +98,10 @@ def run_client(
         arguments = (client, asyncio.get_running_loop(), has_terminal, is_inside_run)
         threading.Thread(target=_forward_signals, args=arguments, daemon=True).start()
         can_read = has_terminal or not os.isatty(0) or _is_in_foreground()
+        read_input = _read_terminal_input if has_terminal else _read_input
         return await client.run(
             command,
-            read_input=_read_input if has_input and can_read else None,
+            read_input=read_input if has_input and can_read else None,
             terminal_size=_read_terminal_size() if has_terminal else None,
             is_remote_shell=is_remote_shell,
         )
@@ -148,6 +150,18 @@ async def _read_input() -> bytes:
 
     threading.Thread(target=read_chunk, daemon=True).start()
     return await asyncio.wrap_future(future)
+
+
+async def _read_terminal_input() -> bytes:
+    """After the end of the input, return Ctrl-D for ever.
+
+    A terminal cannot be closed in one direction. Each Ctrl-D ends only one read, and is lost if the terminal
+    changes its mode before that read.
+    """
+    if data := await _read_input():
+        return data
+    await asyncio.sleep(_END_OF_FILE_INTERVAL_S)
+    return _END_OF_FILE_CHARACTER
 
 
 def _forward_signals(

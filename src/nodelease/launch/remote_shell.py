@@ -16,6 +16,7 @@ from nodelease.protocol.errors import InvalidInputError, NodeleaseError
 from nodelease.protocol.inheritance import LIMITS_VARIABLE, Inheritance, format_soft_limits, pack_variables
 from nodelease.protocol.message import Command
 from nodelease.protocol.shell import create_shell_command
+from nodelease.standard_streams import replace_closed_streams
 
 # A notice goes to every process, and the end of the shell would kill a daemon that handles it. With this
 # trap, which its children do not inherit, a signal ends the shell only if it has ended the shell's command.
@@ -59,4 +60,5 @@ def _read_parent_variables() -> dict[bytes, bytes]:
 
 
 if __name__ == "__main__":
+    replace_closed_streams()
     sys.exit(run_remote_shell(sys.argv[1:]))

@@ -143,6 +143,8 @@ class Outcome(Part, frozen=True):
     is_interrupted: bool = False  # Of a rank, as in `NodeReport`.
     is_revalidated: bool = False  # The node has looked up all `stale_directories` of the `Launch`.
     is_preempted: bool = False  # It is `reclaimed` for a task of its own pilot.
+    # It has exited with 0, which became 137 because of an OOM kill whose victim is unknown.
+    is_oom_suspect: bool = False
 
     @property
     def output_error(self) -> str:

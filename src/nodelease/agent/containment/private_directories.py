@@ -68,7 +68,7 @@ class DirectoryStorage:
             os.mkdir(parent, 0o700)
             _lock_directory(parent, resources)
             os.chmod(parent, 0o711)
-            return _create_sticky_directory(f"{parent}/0")
+            return create_sticky_directory(f"{parent}/0")
         except OSError as error:
             _logger.warning("cannot create %s, so TMPDIR is %s: %s", parent, _DEFAULT_TMPDIR, error)
             return _DEFAULT_TMPDIR
@@ -187,7 +187,7 @@ def _lock_directory(path: str, resources: contextlib.ExitStack) -> None:
     fcntl.flock(_open_path(path, os.O_RDONLY | os.O_DIRECTORY, resources), fcntl.LOCK_SH)
 
 
-def _create_sticky_directory(path: str) -> str:
+def create_sticky_directory(path: str) -> str:
     os.mkdir(path)
     os.chmod(path, 0o1777)
     return path
@@ -205,7 +205,7 @@ def _create_sources(
                 _lock_directory(parent, resources)
             for index, directory in enumerate(prefixes):
                 if prefixes[directory] == prefix:
-                    path = _create_sticky_directory(f"{parent}/{index}")
+                    path = create_sticky_directory(f"{parent}/{index}")
                     sources[directory] = _open_path(path, _PATH_FLAGS, resources)
         except OSError as error:  # A disk that the former owner has filled must not fail the next grant.
             _logger.warning("cannot create %s, so this grant's temporary files use memory: %s", parent, error)

@@ -47,6 +47,7 @@ class Attempt(Struct, eq=False):
     usage: ResourceUsage = field(default_factory=ResourceUsage)
     first_oom_count: int = 0  # That of `SharedOomKills` at the start.
     oom_reason: str = ""
+    is_oom_suspect: bool = False  # As in `Outcome`.
     kill_reason: str = ""
     saved_s: float = 0.0
     is_directory_missing: bool = False
@@ -90,6 +91,7 @@ class Attempt(Struct, eq=False):
             saved_s=min(self.saved_s, self.duration_s),
             is_directory_missing=self.is_directory_missing,
             is_revalidated=self.is_revalidated,
+            is_oom_suspect=self.is_oom_suspect,
             marker_suffix=self.start.result_target.marker_suffix if self.start.result_target else "",
         )
 

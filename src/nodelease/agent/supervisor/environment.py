@@ -5,9 +5,10 @@ the account's, the grant's TMPDIR and a task's thread counts. The tasks of one s
 defaults, so those are unpacked and encoded once.
 """
 
+import contextlib
 import os
 
-from nodelease.agent.containment.private_directories import PrivateDirectories
+from nodelease.agent.containment.private_directories import PrivateDirectories, create_sticky_directory
 from nodelease.agent.containment.settings import NamespaceSettings
 from nodelease.agent.effects import StartProcess
 from nodelease.agent.supervisor.process_creation import EncodedVariables
@@ -42,6 +43,9 @@ class Environments:
         if self._directories is not None:
             self._directories.mount_shared_entries()
             self._directories.validate_arguments(command)
+        elif not os.access(self._tmpdir, os.F_OK):  # It is no mount point, so a command can delete it.
+            with contextlib.suppress(OSError):  # Most commands need no TMPDIR.
+                create_sticky_directory(self._tmpdir)
 
     def get_defaults(self, command: Command, start: StartProcess) -> EncodedVariables:
         """Return those that `command` does not override, or raise ValueError."""

@@ -90,7 +90,7 @@ class OutcomeWriter:
             if self._cgroups is not None and start.limits is not None:
                 attempt.oom_reason = self._cgroups.describe_oom_kill(attempt.tag, start.limits)
             elif self.oom_kills.check_command(attempt.first_oom_count):
-                attempt.oom_reason = SHARED_OOM_REASON
+                attempt.oom_reason, attempt.is_oom_suspect = SHARED_OOM_REASON, attempt.exit_code == 0
             if attempt.oom_reason:
                 self._pipes.write_error(attempt, f"nodelease: {attempt.oom_reason}\n")
         if attempt.oom_reason:

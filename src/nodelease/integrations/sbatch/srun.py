@@ -34,9 +34,11 @@ from nodelease.protocol.launch import RunAccess, StepResult
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import MAX_RANKS_PER_NODE
 from nodelease.protocol.slurm_options import Options, match_value, parse_count, parse_memory_mb
+from nodelease.standard_streams import replace_closed_streams
 
 
 def main() -> int:
+    replace_closed_streams()
     restore_locale()
     if sys.argv[1:] in (["--version"], ["-V"], ["--help"], ["--usage"]):
         print("the srun of nodelease, whose options are in docs/scripts.md")

@@ -20,6 +20,7 @@ from nodelease.pilot.dispatch.placement import Placement
 from nodelease.pilot.dispatch.preemption import EXIT_TIMEOUT_S, Preemption
 from nodelease.pilot.dispatch.session import RunningAttempt, Session
 from nodelease.pilot.dispatch.window import LaunchWindow
+from nodelease.pilot.queue.attempt_limits import is_lost_to_oom_kill
 from nodelease.pilot.queue.entries import Capacity, Shape, TaskStatus, is_failure
 from nodelease.pilot.queue.records import Cancelled, Ended, Placed, SessionClosed, SessionOpened, Withdrawn
 from nodelease.pilot.queue.task_queue import TaskQueue
@@ -497,6 +498,8 @@ class Dispatcher:
                 task := self._locate_attempt(session, outcome.attempt_id, now_s - outcome.duration_s)
             ):
                 attempt = session.remove_attempt(task, now_s)
+                if is_lost_to_oom_kill(task, outcome):
+                    outcome = replace(outcome, kind="lost", exit_code=None)
                 self.health.record_outcome(session, attempt, outcome, now_s)
                 self._end_attempt(session, attempt, outcome, now_s)
                 changed_sessions[outcome.epoch] = session

@@ -1,13 +1,24 @@
 """The limits of the attempts that use no retry. They end a task that would otherwise restart without end."""
 
 from nodelease.pilot.queue.entries import TaskStatus
+from nodelease.protocol.attempts import Outcome
 
 MAX_LOST_ATTEMPTS = 20
 MAX_NODE_ERROR_COUNT = 20
 MAX_MISSING_DIRECTORY_COUNT = 6  # A directory in which no attempt has started is usually misspelled.
+MAX_OOM_SUSPECT_COUNT = 3  # Further ones use a retry, because the task may be the cause of the kills.
 MAX_OUTLASTED_HOLDER_COUNT = 3
 # For a task that handles the signal and exits, and so may have saved its work without reporting it.
 MAX_HANDLED_OUTLASTED_HOLDER_COUNT = 20
+
+
+def is_lost_to_oom_kill(task: TaskStatus, outcome: Outcome) -> bool:
+    """Return whether `outcome` uses no retry, because the OOM killer may have hit only another task."""
+    return (
+        outcome.is_oom_suspect
+        and outcome.kind == "exited"
+        and sum(record.outcome.is_oom_suspect for record in task.history) < MAX_OOM_SUSPECT_COUNT
+    )
 
 
 def explain_exhausted_attempts(task: TaskStatus) -> str | None:

@@ -12,7 +12,7 @@ class NodeLosses:
 
     def record_attempt(self, entry: Entry, attempt: AttemptRecord) -> None:
         outcome, key = attempt.outcome, (attempt.node, attempt.outcome.epoch)
-        if outcome.is_preempted:
+        if outcome.is_preempted or outcome.is_oom_suspect:
             return
         if outcome.kind in ("reclaimed", "lost") and (slot_s := self._open_slot_s.get(key, 0.0)) is not None:
             is_worker = POOL_VARIABLE in entry.spec.environment
