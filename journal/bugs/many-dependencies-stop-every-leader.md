@@ -9,4 +9,10 @@
 **Fix.** The conditions are parsed once, when a job is blocked. One user's jobs can have 100,000 open dependencies, because one end can resolve all of
 them in one step.
 
-**Test.** `test_dependencies_are_parsed_only_at_the_submission_and_are_limited` in `tests/scheduler/test_dependencies.py`.
+A test of that fix found three further ways, each of which left requests `unavailable`:
+
+- 60 jobs whose references ended in 60,000 spaces made a commit of 360 MB. A reference now has at most 200 bytes.
+- 9,900 jobs that repeated one reference 100 times made a step of 8 s. The limit now counts every reference of an open job, also a met one.
+- The release of 4,900 arrays parsed 1,001 ranges of each, and no leader committed it. It now parses only the limit.
+
+**Tests.** `test_dependencies_are_parsed_only_at_the_submission_and_are_limited` and the two after it, in `tests/scheduler/test_dependencies.py`.

@@ -184,6 +184,28 @@ def test_dependencies_are_parsed_only_at_the_submission_and_are_limited(monkeypa
     assert list_states(cluster, *job_ids) == ["running", "queued"]
 
 
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_repeated_and_met_dependencies_count_against_the_limit(monkeypatch, has_ended):
+    cluster = Cluster(1)
+    after = (f"job:{(first_id := cluster.submit_job(1, 100))}",) * 10
+    if has_ended:
+        cluster.finish_run(first_id)
+    monkeypatch.setattr(dependencies, "MAX_USER_BLOCKER_COUNT", 19)
+    cluster.submit_job(1, 100, after=after)
+    with pytest.raises(RefusedError, match="20 dependencies"):
+        cluster.submit_job(1, 100, after=after)
+
+
+@pytest.mark.parametrize("array", ["1-2%1", "1-2%\x1f1"])  # `str.strip` removes that character, `int` not.
+def test_release_of_an_array_parses_only_its_limit(monkeypatch, array):
+    cluster = Cluster(2)
+    first_id = cluster.submit_job(1, 100)
+    array_id = cluster.submit_job(1, 100, array=array, after=(f"job:{first_id}",))
+    monkeypatch.setattr(dependencies, "parse_array", None)
+    cluster.finish_run(first_id)
+    assert list_states(cluster, f"{array_id}_1", f"{array_id}_2") == ["running", "queued"]
+
+
 def test_array_runs_its_jobs_within_its_limit(create_cluster):
     cluster = create_cluster(4)
     array = cluster.submit_job(1, 100, array="9-11,2%2")
@@ -231,6 +253,7 @@ def test_cancelled_array_counts_a_job_as_running_until_its_node_is_empty():
         ({"after": ("urgent:j1",)}, "names no run"),
         ({"after": ("job:j2",)}, "names no run"),  # Its own id.
         ({"after": ("job:j1@other",), "is_admin": False}, "needs an administrator"),
+        ({"after": ("job:j1" + " " * 200,)}, "MAX_REFERENCE_BYTES"),
         ({"array": "3-1"}, "empty range"),
         ({"array": ""}, "not a range"),
         ({"array": "1-3%0"}, "invalid limit"),

@@ -21,6 +21,7 @@ from nodelease.scheduler.owners.run_history import find_user_run
 MAX_ARRAY_SIZE = 1001  # As Slurm's MaxArraySize.
 MAX_NAMED_BLOCKER_COUNT = 5
 MAX_USER_BLOCKER_COUNT = 100_000  # Of all of one user's jobs, because one step can resolve them all.
+MAX_REFERENCE_BYTES = 200  # With its whitespace, because the job's record keeps it.
 
 _REFERENCE_PATTERN = re.compile(r"(?:(ok|notok|any):)?(job|urgent):([^@]+)(?:@(.+))?", re.IGNORECASE)
 
@@ -54,19 +55,24 @@ def has_concluded(ledger: Ledger, run: Run) -> bool:
     return not (run.owner in ledger.open_runs or run.stopping_ranks or run.syncing_ranks)
 
 
+def _parse_array_limit(array: str) -> int:
+    _, separator, limit = array.partition("%")
+    if separator and not re.fullmatch(r"[1-9][0-9]{0,8}", limit := limit.strip()):
+        raise InvalidInputError("$array has an invalid limit; write 1-20%4 for 4 jobs at a time", array=array)
+    return int(limit or MAX_ARRAY_SIZE)
+
+
 @functools.lru_cache(maxsize=64)
 def parse_array(array: str) -> tuple[list[int], int]:
     """Return the ascending indices of `1-20%4`, and how many of them may be queued or running at a time."""
-    text, separator, limit = array.partition("%")
-    if separator and not re.fullmatch(r"[1-9][0-9]{0,8}", limit.strip()):
-        raise InvalidInputError("$array has an invalid limit; write 1-20%4 for 4 jobs at a time", array=array)
+    text, limit = array.partition("%")[0], _parse_array_limit(array)
     ranges = [range(first, last + 1, step) for first, last, step in parse_ranges("array", text)]
     if sum(map(len, ranges)) > MAX_ARRAY_SIZE:
         raise InvalidInputError(
             f"$array has more than {MAX_ARRAY_SIZE=} indices; submit several arrays, or tasks to a pilot",
             array=array,
         )
-    return sorted({*itertools.chain(*ranges)}), int(limit or MAX_ARRAY_SIZE)
+    return sorted({*itertools.chain(*ranges)}), limit
 
 
 def count_blocked_jobs(ledger: Ledger) -> int:
@@ -80,6 +86,8 @@ def resolve_dependencies(
     blockers: dict[Run, None] = {}
     reason = None
     for reference in spec.after:
+        if (byte_count := len(reference.encode())) > MAX_REFERENCE_BYTES:
+            raise InvalidInputError(f"an item of after has {byte_count=}, above {MAX_REFERENCE_BYTES=}")
         _, kind, run_id, run_user = dependency = _parse_dependency(reference, user)
         if run_user != user and not is_admin:
             raise InvalidInputError(
@@ -93,11 +101,12 @@ def resolve_dependencies(
             raise InvalidInputError(f"$after names no run of user {run_user!r}", after=reference)
         else:
             reason = reason or dependency.explain_failure(state)
-    if len(blockers) > 1 and reason is None:  # Otherwise the limit of the queue suffices.
-        counts = (len(run.record.blockers) for run in ledger.open_runs.values() if run.record.user == user)
-        if (count := sum(each for each in counts if each > 1) + len(blockers)) > MAX_USER_BLOCKER_COUNT:
+    # A repeated or met reference counts too, because it stays in the record and each new leader parses it.
+    if len(spec.after) > 1 and reason is None:  # Otherwise the limit of the queue suffices.
+        counts = (len(run.record.spec.after) for run in ledger.open_runs.values() if run.record.user == user)
+        if (count := sum(each for each in counts if each > 1) + len(spec.after)) > MAX_USER_BLOCKER_COUNT:
             raise RefusedError(
-                f"the jobs of {user=} would wait for {count} dependencies, above {MAX_USER_BLOCKER_COUNT=}; "
+                f"the jobs of {user=} would have {count} dependencies, above {MAX_USER_BLOCKER_COUNT=}; "
                 "depend on an array by its own id, or submit the job later"
             )
     return list(blockers), reason
@@ -132,7 +141,7 @@ def release_job(ledger: Ledger, job: Run) -> None:
         ledger.waiting[job.owner] = job
         ledger.mark_run(job)
         return
-    for element in itertools.islice(job.elements, parse_array(job.record.spec.array)[1]):
+    for element in itertools.islice(job.elements, _parse_array_limit(job.record.spec.array)):
         if element.record.blockers:
             element.record.blockers = []
             release_job(ledger, element)
