@@ -85,6 +85,14 @@ def test_keys_of_release_0_3_1_stay_valid_although_path_was_content(second_key):
         submit(create_inheritance(10), "third", environment={"NAME": "value"})
 
 
+def test_path_that_is_not_utf_8_is_inherited():
+    queue, inheritance = TaskQueue(), Inheritance(variables=pack_variables({b"PATH": b"/ren\xe9:/bin"}))
+    for is_duplicate in (False, True):
+        validated = validate([TASK], inheritance)
+        assert run_synchronously(submit_tasks(queue, validated, Conditions())).is_duplicate == is_duplicate
+        assert validated.context.inheritance == inheritance
+
+
 def test_tmpdir_of_the_submitting_job_is_not_stored(monkeypatch):
     monkeypatch.setenv("TMPDIR", "/scratch/ended-job")
     monkeypatch.setenv("SAMPLE", "7")

@@ -61,7 +61,8 @@ class SubmissionContext(Struct, array_like=True, frozen=True, gc=False):
     def convert_to_legacy(self) -> "SubmissionContext":
         """Return the context that release 0.3.1 stored for the same call, in which PATH is content."""
         path = unpack_variables(self.inheritance).get("PATH")
-        environment = self.environment if path is None else {"PATH": path} | self.environment
+        is_storable = path is not None and path == path.encode(errors="replace").decode()  # It is UTF-8.
+        environment = {"PATH": path or ""} | self.environment if is_storable else self.environment
         return SubmissionContext(self.working_directory, environment)
 
 
