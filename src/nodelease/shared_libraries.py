@@ -18,6 +18,7 @@ from nodelease.elf_files import ElfFile, read_elf_file
 
 MAX_LIBRARY_COUNT = 1000
 MAX_STEP_COUNT = 20_000  # The paths that one search tries. A user controls their number.
+MAX_LISTED_NAME_COUNT = 100_000  # In all directories that one search lists.
 CACHE_PATH, PRELOAD_PATH = "/etc/ld.so.cache", "/etc/ld.so.preload"
 _CACHE_MAGIC = b"glibc-ld.so.cache1.1"
 _CACHE_HEADER = struct.Struct("=20xI24x")  # The number of entries.
@@ -78,7 +79,7 @@ class _LibrarySearch:
         self.libraries: dict[str, _LoadedFile] = {}  # By each name that was requested, and by soname.
         self._loaded_files = [program]
         self._candidate_paths: list[str] = []
-        self._step_count = 0
+        self._step_count = self._listed_name_count = 0
         self._cached_paths = _get_cached_paths()
         self._system_directories: list[str] = []
 
@@ -121,11 +122,13 @@ class _LibrarySearch:
         directories = [directory]
         for parent in directories:
             self._count_step()
-            with contextlib.suppress(OSError):
-                names = filter(_VARIANT_PATTERN.fullmatch, os.listdir(parent))
-                directories += (os.path.join(parent, name) for name in names)
-            if len(directories) > MAX_STEP_COUNT:
-                raise _UncertainSearchError
+            with contextlib.suppress(OSError), os.scandir(parent) as entries:
+                for entry in entries:
+                    self._listed_name_count += 1
+                    if self._listed_name_count > MAX_LISTED_NAME_COUNT:
+                        raise _UncertainSearchError
+                    if _VARIANT_PATTERN.fullmatch(entry.name):
+                        directories.append(entry.path)
         return directories[1:]
 
     def _count_step(self) -> None:

@@ -93,6 +93,17 @@ def test_search_ends_in_a_directory_whose_variants_link_to_itself(tmp_path):
     assert explain_missing_library(str(path), "/", {"LD_LIBRARY_PATH": str(tmp_path)}) is None
 
 
+@pytest.mark.parametrize(("spelling_count", "is_certain"), [(1, True), (101, False)])
+def test_search_lists_a_bounded_number_of_names(tmp_path, spelling_count, is_certain):
+    (path := tmp_path / "program").write_bytes(
+        Path("/bin/true").read_bytes().replace(b"libc.so.6", b"libZ.so.6")
+    )
+    for index in range(1000):
+        (tmp_path / str(index)).touch()
+    search_path = ":".join(str(tmp_path) + "/." * index for index in range(spelling_count))
+    assert bool(explain_missing_library(str(path), "/", {"LD_LIBRARY_PATH": search_path})) == is_certain
+
+
 def test_damaged_program_raises_no_exception(tmp_path):
     data, generator, errors = Path("/bin/true").read_bytes(), random.Random(0), set()
     for index in range(300):
