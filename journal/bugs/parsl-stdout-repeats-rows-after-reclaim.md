@@ -13,3 +13,13 @@
   the workflow is killed leaves none. A separate `stderr` stays a live log of all attempts. Under `NodeleaseProvider`, Parsl
   itself repeats the app, as with its own retries.
 - **Tests:** `test_stdout_has_the_rows_of_other_apps_and_none_of_a_killed_attempt` in `tests/peers/test_parsl.py`.
+
+## A regression of that fix
+
+- **Found by:** An independent test of the fix.
+- **Symptom:** `tail -1 {stdout}` in a command read the former app's row. A `stdout` that was also in `outputs` raised `MissingOutputs`.
+- **Cause:** The file, and the directory that Parsl creates for it, did not exist or had no own rows while the command ran.
+- **Fix:** The worker creates both. A command whose text names the file writes to it directly, and raises instead of being repeated.
+- **Rejected:** Passing the private path as the app's `stdout` changes each name that the app derives from it.
+- **Cost:** A reclaim fails such an app. A program that reads the file under a name that is not in the command still misses its own rows.
+- **Tests:** The two after the one above.

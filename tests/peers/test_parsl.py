@@ -172,7 +172,7 @@ def test_managers_follow_the_backlog(client, tmp_path):
 
 
 @parsl.bash_app
-def run_script(script, stdout=None, stderr=None):
+def run_script(script, stdout=None, stderr=None, outputs=()):
     return script
 
 
@@ -197,6 +197,26 @@ def test_stdout_has_the_rows_of_other_apps_and_none_of_a_killed_attempt(client):
     # Parsl writes the command to `stderr` in three lines.
     assert rows[:2] + rows[5:] == ["former", "other", "first", "last"]
     assert not list(Path().glob(".nodelease-call-*"))
+
+
+def test_stdout_exists_for_its_command_and_for_outputs(client):
+    with parsl.load(create_executor_config()):
+        future = run_script("cd scan && echo row", stdout="scan/rows", outputs=[parsl.File("scan/rows")])
+        assert future.result() == 0
+    assert Path("scan/rows").read_text() == "row\n"
+
+
+def test_command_that_names_its_stdout_reads_its_own_rows_and_is_not_repeated(client):
+    Path("rows").write_text("former\n")
+    with parsl.load(create_executor_config()):
+        script = "echo first; tail -1 rows > tail; test -e started || { touch started; sleep 1000; }"
+        future = run_script(script, stdout="rows")
+        wait_until(Path("started").exists, 120, "the first attempt")
+        assert Path("tail").read_text() == "first\n"
+        reclaim_all_nodes(client)
+        with pytest.raises(RuntimeError, match="rows of a killed attempt"):
+            future.result()
+    assert Path("rows").read_text() == "former\nfirst\n"
 
 
 def test_stdout_of_mode_w_has_no_rows_of_a_killed_attempt(client):
