@@ -10,6 +10,16 @@
   runs.
 - **Rejected:** Comparing pickles before and after misses `count = 0`, and a container that a thread fills later.
 - **Cost:** An initializer and its threads are traced until each function of its pickle has run, which slows their Python code if
-  one never does. An attribute counts by its name in every class and function of that pickle. A variable that is only mutated
-  through an alias or `getattr` is not seen.
+  one never does. An assigned attribute counts by its name in every class and function of that pickle.
 - **Tests:** `test_worker_keeps_exactly_the_variables_that_its_initializer_has_used`.
+
+## Regressions of that fix
+
+- **Found by:** An independent test of the fix.
+- **Symptom:** A call's closure overwrote the one that the initializer had stored. A dictionary that it had filled through an alias
+  was emptied. Its `frame.size` froze `Settings.size`.
+- **Cause:** A function's identity was its `id`, which Python reuses. Only names showed a use, and those of attributes had no owner.
+- **Fix:** Each function gets a serial number. A variable whose pickle the initializer has changed is used too. The read of an
+  attribute counts only directly on the global that holds its owner.
+- **Cost:** A new worker pickles the initializer's variables up to twice.
+- **Test:** The one after the one above.

@@ -83,6 +83,41 @@ def test_worker_keeps_exactly_the_variables_that_its_initializer_has_used():
     subprocess.run([sys.executable, "-c", SCOPES_SCRIPT], check=True, timeout=TIMEOUT_S)
 
 
+ALIAS_SCRIPT = """
+from nodelease import Executor
+
+fields, scale = {}, None
+
+class Settings:
+    detector, real = "eiger", 1
+
+class Model:
+    def __init__(self):
+        self.fields = fields
+
+    def read_state(self, function):
+        return fields, Settings.detector, Settings.real, scale(1), function(1)
+
+def load_model(function):
+    global scale
+    scale, model.fields[Settings.detector] = function, len(model.fields).real
+
+def create_scale(factor):
+    return lambda value: value * factor
+
+model = Model()
+with Executor("functions", initializer=load_model, initargs=[create_scale(2)]) as executor:
+    Settings.detector, Settings.real = "other", 3
+    for factor in (4, 5):  # Each closure can get the `id` of the initializer's.
+        state = executor.submit(Model.read_state, None, create_scale(factor)).result()
+        assert state == ({"eiger": 0}, "eiger", 3, 2, factor), state
+"""
+
+
+def test_aliases_equal_attribute_names_and_reused_ids_do_not_change_what_the_worker_keeps():
+    subprocess.run([sys.executable, "-c", ALIAS_SCRIPT], check=True, timeout=TIMEOUT_S)
+
+
 def test_call_raises_the_error_of_the_initializer_and_the_next_call_repeats_it():
     def load_calibration():
         sys.calibration = Path("calibration").read_text()

@@ -1,9 +1,11 @@
 """Pickles a call without the state of the caller's process."""
 
 import io
+import itertools
 import os
 import pkgutil
 import sys
+import weakref
 from collections import ChainMap
 from types import FunctionType
 from typing import Any
@@ -14,6 +16,9 @@ from nodelease.functions.file_copies import reduce_memmap, reduce_text_file
 
 # After `from random import random`, each call would get a copy of one state, and draw the same numbers.
 _GENERATOR_NAMES = (("random", "_inst"), ("numpy.random.mtrand", "_rand"))
+
+_numbers = itertools.count()
+_function_numbers = weakref.WeakKeyDictionary[FunctionType, int]()  # A deleted function's `id` is reused.
 
 
 class _EnvironmentReference:
@@ -50,7 +55,8 @@ class CallPickler(cloudpickle.Pickler):  # type: ignore[misc]
                 if value is os.environ or value is os.environb:  # As an argument, it is a copy.
                     global_values[global_name] = _EnvironmentReference(value)
             # For `Initializer`. It replaces a preliminary name, which the function's state overwrites.
-            identity, (code, namespace, _, *arguments) = f"{id(obj.__globals__):x}:{id(obj):x}", reduced[1]
+            identity = f"{id(obj.__globals__):x}:{_function_numbers.setdefault(obj, next(_numbers))}"
+            code, namespace, _, *arguments = reduced[1]
             reduced = (reduced[0], (code, namespace, identity, *arguments), *reduced[2:])
         return reduced
 

@@ -2,25 +2,29 @@
 
 The initializer's pickle creates scopes: the globals of its modules, and the attributes of its classes and
 functions. A call's pickle gets the same scopes, and sets each of their variables that the initializer has not
-used. It has used one if it has rebound it, or if code that it has run names it.
+used. It has used one if it has rebound or mutated it, or if code that it has run names it.
 """
 
 import dis
+import hashlib
 import io
+import itertools
 import os
 import pickle
 import sys
 import threading
 from collections.abc import Mapping
 from functools import partial
-from types import CodeType, FrameType, FunctionType
-from typing import Any
+from types import CodeType, FrameType, FunctionType, ModuleType, SimpleNamespace
+from typing import Any, cast
 
+from nodelease.functions.call_pickler import CallPickler
 from nodelease.functions.caller_state import decode_variable
 
 INITIALIZER_VARIABLE = "NODELEASE_INITIALIZER"  # The pickle of (function, args, {}), from `encode_variable`.
 
 _GLOBAL_OPERATIONS = {"LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME"}
+_ATTRIBUTE_WRITES = {"STORE_ATTR", "DELETE_ATTR"}
 _MISSING = object()
 
 
@@ -35,6 +39,12 @@ class _HookUnpickler(pickle.Unpickler):
         value = super().find_class(module_name, name)
         is_hooked = module_name == "cloudpickle.cloudpickle" and name in self._hooks
         return partial(self._hooks[name], value) if is_hooked else value
+
+
+class _StatePickler(CallPickler):
+    def persistent_id(self, obj: Any) -> int | None:
+        """These have their own variables."""
+        return id(obj) if isinstance(obj, type | FunctionType | ModuleType) else None
 
 
 class Initializer:
@@ -60,6 +70,11 @@ class Initializer:
         self._unused_functions = {
             (id(each.__code__), id(each.__globals__)): each for each in self._functions.values()
         }
+        digests = {
+            (key, name): _compute_digest(value)
+            for key, values in self._initial_values.items()
+            for name, value in values.items()
+        }
         former_trace, former_thread_trace = sys.gettrace(), threading.gettrace()
         threading.settrace(self._trace_call)
         sys.settrace(self._trace_call)
@@ -75,8 +90,9 @@ class Initializer:
             values = dict(_get_variables(self._scopes[key]))
             self._used_names[key].update(
                 name
-                for name in values.keys() | initial.keys()
+                for name in (values.keys() | initial.keys()) - self._used_names[key]
                 if values.get(name, _MISSING) is not initial.get(name, _MISSING)
+                or _compute_digest(values[name]) != digests[key, name]  # As through an alias.
             )
         self.is_pending, self.threads = False, set(threading.enumerate())
 
@@ -99,11 +115,18 @@ class Initializer:
     def _add_used_names(self, code: CodeType, namespace: dict[str, Any]) -> None:
         instructions = [each for each in dis.get_instructions(code) if each.opcode in dis.hasname]
         global_names = {each.argval for each in instructions if each.opname in _GLOBAL_OPERATIONS}
-        attribute_names = {each.argval for each in instructions if each.opname not in _GLOBAL_OPERATIONS}
+        written_names = {each.argval for each in instructions if each.opname in _ATTRIBUTE_WRITES}
         for key, scope in self._scopes.items():
             if scope is namespace or not isinstance(scope, dict):
                 initial = self._initial_values[key]
-                names = global_names if scope is namespace else attribute_names
+                read_names = {  # `Settings.size`, but not `frame.size`.
+                    second.argval
+                    for first, second in itertools.pairwise(instructions)
+                    if first.opname in _GLOBAL_OPERATIONS
+                    and second.opname not in _GLOBAL_OPERATIONS
+                    and namespace.get(first.argval) is scope
+                }
+                names = global_names if scope is namespace else written_names | read_names
                 # The caller may redefine a function.
                 self._used_names[key].update(
                     name for name in names & initial.keys() if not isinstance(initial[name], FunctionType)
@@ -139,6 +162,16 @@ class Initializer:
     def _omit_used_names(self, scope: object, values: dict[str, Any]) -> dict[str, Any]:
         used_names = self._used_names.get(id(scope), ())
         return {name: value for name, value in values.items() if name not in used_names}
+
+
+def _compute_digest(value: object) -> bytes:
+    """Return no bytes for a value that cannot be pickled, such as one that has got a lock."""
+    digest = hashlib.sha1(usedforsecurity=False)
+    try:
+        _StatePickler(cast(io.BytesIO, SimpleNamespace(write=digest.update))).dump(value)
+    except Exception:
+        return b""
+    return digest.digest()
 
 
 def _get_variables(scope: Any) -> Mapping[str, Any]:
