@@ -144,6 +144,19 @@ def test_link_to_a_deleted_result_is_not_published_and_yields_to_a_new_attempt(t
     assert publish_result(tmp_path, epoch=2) and (tmp_path / "1/value").read_text() == "second"
 
 
+def test_link_of_a_resubmitted_task_yields_only_if_its_result_was_replaced(tmp_path):
+    run_attempt(tmp_path, "copy", task_id=2)
+    publish_attempt(f"{tmp_path}/.attempts-p", 2, 1, 1, queue_id="p-a")
+    with pytest.raises(ValueError, match="is the path of the result"):
+        run_attempt(tmp_path, "restored", epoch=2, task_id=2)
+    os.utime(tmp_path / ".attempts-p/2.1", (1, 1), follow_symlinks=False)  # Timestamps are coarse.
+    shutil.rmtree(tmp_path / "1")
+    for task_id in (1, 2):
+        run_attempt(tmp_path, str(task_id), "p-b", task_id=task_id)
+        assert publish_result(tmp_path, "p-b", task_id=task_id)
+    assert [(tmp_path / f"{task_id}/value").read_text() for task_id in (1, 2)] == ["1", "2"]
+
+
 def test_adoption_is_no_success_if_the_result_is_deleted_meanwhile(tmp_path):
     run_attempt(tmp_path, "first")
     publish_result(tmp_path)

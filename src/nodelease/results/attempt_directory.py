@@ -9,7 +9,13 @@ from pathlib import Path
 
 from nodelease.protocol.attempts import ResultTarget
 from nodelease.protocol.message import Command
-from nodelease.results.directories import format_receipt, get_attempt_directory, is_result_link, read_receipt
+from nodelease.results.directories import (
+    RECEIPT_NAME,
+    format_receipt,
+    get_attempt_directory,
+    is_result_link,
+    read_receipt,
+)
 
 _DEFAULT_ACL_ATTRIBUTE = "system.posix_acl_default"
 
@@ -39,7 +45,7 @@ def prepare_attempt(
             marker_path.unlink(missing_ok=True)
         if not path.is_symlink():
             shutil.rmtree(path)
-        elif is_result_link(path) and path.exists():
+        elif is_result_link(path) and path.exists() and not _has_later_result(path):
             raise ValueError(
                 f"{path} is the path of the result {path.resolve()}; use another result_directory"
             )
@@ -49,6 +55,14 @@ def prepare_attempt(
     if not is_abandoned():
         Path(f"{path}{target.marker_suffix}").touch()
     return None
+
+
+def _has_later_result(link_path: Path) -> bool:
+    """A publication writes its receipt before its link. So a later receipt means that its result is gone."""
+    try:
+        return (link_path / RECEIPT_NAME).stat().st_mtime_ns > link_path.lstat().st_mtime_ns
+    except FileNotFoundError:
+        return False
 
 
 def _create_directories(path: Path, umask: int | None) -> bool:
