@@ -186,6 +186,26 @@ def test_reservation_takes_no_node_of_a_running_job():
     assert list_exclusions("query") == [["h1"], []]
 
 
+@pytest.mark.parametrize("is_preemptible", [False, True])
+def test_job_starts_on_no_holder_that_a_reservation_will_need(is_preemptible):
+    cluster = GuaranteedCluster()
+    cluster.sync_pool(node_groups=NODE_GROUPS)
+    cluster.add_holders("h1", "h2", "h3", is_firm=False, lifetime_s=10 * HOUR_S)
+    for name in ("first", "overlapping"):
+        assert not cluster.reserve_nodes(spec := cluster.create_spec(1, 3 * HOUR_S, name))
+        cluster.answer_acquisition()
+        assert cluster.reserve_nodes(spec)
+    job_ids = [
+        cluster.submit_job(1, walltime_s=hour_count * HOUR_S, is_preemptible=is_preemptible)
+        for hour_count in (3.5, 3.5, 2)
+    ]
+    cluster.advance_time(5)
+    assert [cluster.get_run(job_id).state for job_id in job_ids] == ["running", "queued", "running"]
+    cluster.add_guaranteed_holders("g1", "g2")
+    cluster.advance_time(5)
+    assert cluster.get_run(job_ids[1]).state == "running"
+
+
 def test_later_reservations_get_holders_only_at_the_lead_time(cluster):
     for index, (name, expected_count) in enumerate((("first", 2), ("second", 2), ("overlapping", 4))):
         spec = cluster.create_spec(2, (3, 12, 4)[index] * HOUR_S, name)

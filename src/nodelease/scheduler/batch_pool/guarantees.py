@@ -18,8 +18,7 @@ from nodelease.scheduler.planning.demands import Demand, create_reservation_dema
 from nodelease.scheduler.planning.plan import create_schedule
 from nodelease.scheduler.planning.results import Scope
 
-ACQUISITION_TIMEOUT_S = 150.0  # A reservation that starts sooner is accepted once the pool has its nodes.
-HOLDER_START_S = 15.0  # Of that time, from a free node until its agent has joined.
+HOLDER_START_S = 15.0  # From a free node until its agent has joined.
 MIN_NODES_KEY = "min_nodes"
 MIN_LIFETIME_S = 300.0  # Of a holder for `min_nodes`. With less time before a maintenance, it waits.
 

@@ -16,7 +16,6 @@ from nodelease.protocol.pool import AWAITED_NODES_MESSAGE
 from nodelease.protocol.resources import ReservationSpec
 from nodelease.scheduler.batch_pool.bridge import Application
 from nodelease.scheduler.batch_pool.guarantees import (
-    ACQUISITION_TIMEOUT_S,
     count_concurrent_shortage,
     count_missing_nodes,
     count_shortages,
@@ -26,6 +25,7 @@ from nodelease.scheduler.ledger import Ledger
 from nodelease.scheduler.owners.refusals import explain_shortage
 from nodelease.scheduler.planning.demands import Demand, create_reservation_demand
 from nodelease.scheduler.planning.plan import create_schedule
+from nodelease.scheduler.planning.reservations import ACQUISITION_TIMEOUT_S
 from nodelease.scheduler.planning.results import Scope
 from nodelease.scheduler.records import ReservationRecord
 

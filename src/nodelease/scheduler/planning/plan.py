@@ -68,6 +68,7 @@ def create_schedule(
         others += (create_entry_demand(ledger.config, run) for run in ledger.list_restarting_runs())
         others += map(create_growth_demand, ledger.running_pilots.values())
         constraints += (demand.constraints for demand in others)
+        constraints += (demand.constraints._replace(needs_firm=False) for demand in all_reservations)
         label_keys += (demand.same_label for demand in others)
     elif ledger.plan:  # With other pools, the two scopes could take turns to change an assignment.
         constraints += ledger.plan.partition.constraints
@@ -126,6 +127,7 @@ def compute_plan(ledger: Ledger, scope: Scope, new_demands: Collection[Demand] =
             requests.withhold_substitutes()
         return plan
     queue = QueuePlanner(ledger, plan, claims, schedule.timeline)
+    queue.timelines.replacements = schedule.reservations.list_replacements()
     queue.plan_entries(_sort_queue(ledger).entries)
     plan_drains(ledger, plan, claims)
     plan_limits(ledger, plan, claims, schedule.timeline)

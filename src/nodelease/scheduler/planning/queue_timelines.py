@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from nodelease.scheduler.ledger import Ledger
@@ -31,6 +31,7 @@ class QueueTimelines:
     ledger: Ledger
     supply: ShiftableTimeline
     urgent: ShiftableTimeline
+    replacements: Sequence[Booking] = ()  # See `ReservationBookings.list_replacements`.
 
     def _count_firm_need(self, demand: Demand) -> int:
         return demand.firm_node_count + get_required_headroom(self.ledger, demand)
@@ -58,6 +59,8 @@ class QueueTimelines:
             pools = [pool for pool in pools if pool.is_open(interval[0], duration_s)]
         limit = get_max_node_count(demand.node_count)
         quotas = self.supply.count_by_pool(pools, *interval, limit)
+        if self.replacements and demand.min_lifetime_s:  # A pilot yields its nodes.
+            quotas = self._limit_to_unreserved_nodes(demand, quotas, *interval)
         if sum(quotas.values()) < demand.node_count:
             return None
         firm_counts: PoolCounts = {}
@@ -78,6 +81,17 @@ class QueueTimelines:
             if sum(quotas.values()) >= demand.node_count and firm_count >= demand.firm_node_count
             else None
         )
+
+    def _limit_to_unreserved_nodes(
+        self, job: Demand, quotas: PoolCounts, start_time_s: float, end_time_s: float
+    ) -> PoolCounts:
+        timeline, quotas = self.urgent if job.firm_node_count else self.supply, dict(quotas)
+        for booking in self.replacements:
+            interval = max(start_time_s, booking.start_time_s), min(end_time_s, booking.end_time_s)
+            for pool in booking.counts.keys() & quotas.keys() if interval[0] < interval[1] else ():
+                spare_count = timeline.count_free_nodes(pool, *interval) - booking.counts[pool]
+                quotas[pool] = min(quotas[pool], spare_count)
+        return {pool: count for pool, count in quotas.items() if count > 0}
 
     def _has_enough_firm_nodes(self, demand: Demand, start_time_s: float, kill_time_s: float) -> bool:
         """Return False only if no shift can make room for `demand`, because none adds a free node."""

@@ -2,12 +2,15 @@
 
 import itertools
 import math
+from collections import Counter
 
 from nodelease.scheduler.ledger import Ledger
-from nodelease.scheduler.planning.bookings import Booking
+from nodelease.scheduler.planning.bookings import Booking, distribute_nodes
 from nodelease.scheduler.planning.demands import Demand
 from nodelease.scheduler.planning.pools import Pool
 from nodelease.scheduler.planning.shifts import ShiftableTimeline
+
+ACQUISITION_TIMEOUT_S = 150.0  # A reservation that starts sooner is accepted once the pool has its nodes.
 
 
 class ReservationBookings:
@@ -50,6 +53,39 @@ class ReservationBookings:
         """Return the most nodes that the booked `reservation` lacks at any time of the interval."""
         shortages = self.shortages.get(reservation, ())
         return max((count for s, e, count in shortages if s < end_time_s and start_time_s < e), default=0)
+
+    def list_replacements(self) -> list[Booking]:
+        """Return the preemptible holders that guaranteed ones may have to replace, for each reservation.
+
+        Those preempt no job, so none may run there during the booking. Each includes the earlier ones
+        that it overlaps, and is in no timeline.
+        """
+        ledger, timeline = self._ledger, self._timeline
+        if ledger.config.pool is None:
+            return []
+        script_users = {run.record.user for run in ledger.open_runs.values() if run.transfer}
+        bookings: list[Booking] = []
+        own_counts: dict[Demand, Counter[Pool]] = {}
+        for reservation in sorted(self.shortages, key=lambda demand: demand.start_time_s):
+            is_used = reservation.start_time_s <= ledger.now_s and reservation.user in script_users
+            if is_used or not (missing_count := self.count_missing_nodes(reservation)):
+                continue
+            start_time_s, end_time_s = max(reservation.start_time_s, ledger.now_s), reservation.end_time_s
+            firm_index, index = (
+                timeline.partition.constraints[reservation.constraints._replace(needs_firm=needs_firm)]
+                for needs_firm in (True, False)
+            )
+            pools = [p for p in timeline.list_all_pools() if p.matches[index] and not p.matches[firm_index]]
+            pools.sort(key=lambda pool: pool.leave_time_s)
+            own_counts = {
+                other: counts for other, counts in own_counts.items() if other.end_time_s > start_time_s
+            }
+            earlier_counts = sum(own_counts.values(), Counter[Pool]())
+            free_counts = Counter(timeline.count_by_pool(pools, start_time_s, end_time_s)) - earlier_counts
+            own_counts[reservation] = Counter(distribute_nodes(free_counts, missing_count))
+            counts = earlier_counts + own_counts[reservation]
+            bookings.append(Booking(reservation, start_time_s - ACQUISITION_TIMEOUT_S, end_time_s, counts))
+        return bookings
 
     def _list_pools(self, reservation: Demand, start_time_s: float) -> list[Pool]:
         """A new leader books first the nodes that are yet to report, so that no open handoff is displaced."""
