@@ -3,7 +3,9 @@
 import asyncio
 import os
 from functools import partial
+from unittest.mock import AsyncMock
 
+from nodelease.pilot import space_reservations
 from nodelease.pilot.log.queue_log import QueueLog
 from nodelease.pilot.log.storage import SiteStorage
 from nodelease.pilot.queue.submissions import Conditions, submit_tasks
@@ -14,7 +16,7 @@ from nodelease.protocol.errors import RefusedError
 from nodelease.protocol.tasks import Receipt, Submission
 from nodelease.store.reservations import PREFIX
 from tests.pilot.harness import create_task
-from tests.store.harness import wait_until
+from tests.store.harness import WAIT_TIMEOUT_S, wait_until
 
 
 class Pilot:
@@ -67,3 +69,16 @@ async def test_simultaneous_submissions_of_several_pilots_leave_room_for_other_u
         await wait_until(partial(has_reservations, 0))
         for task in tasks:
             task.cancel()
+
+
+async def test_written_submission_counts_once(single_store, monkeypatch):
+    """It takes 30% of the quota, which the reading shows while its reservation still exists."""
+    monkeypatch.setattr(space_reservations, "EARLIER_RESERVATION_TIMEOUT_S", WAIT_TIMEOUT_S)
+    async with single_store.create_client() as client, asyncio.TaskGroup() as group:
+        first, second = [await Pilot().open_queue(client, name, group.create_task) for name in "ab"]
+        await first.submit_tasks(500)
+        monkeypatch.setattr(client, "get_usage_fraction", AsyncMock(return_value=0.3))
+        first.queue.committed_position = first.queue.position
+        await second.submit_tasks(50)
+        assert second.queue.counts["queued"] == 50
+        second.queue.committed_position = second.queue.position

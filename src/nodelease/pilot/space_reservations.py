@@ -10,11 +10,12 @@ from nodelease.pilot.log.storage import SiteStorage
 from nodelease.pilot.queue.task_queue import TaskQueue
 from nodelease.pilot.store_usage import READING_LAG_S, StoreUsage
 from nodelease.protocol.clock import read_clock_s
-from nodelease.protocol.quota import MAX_UNRESERVED_SHARE
+from nodelease.protocol.quota import MAX_LARGE_SHARE_USAGE_FRACTION, MAX_UNRESERVED_SHARE
 from nodelease.store.client import StoreClient, get_prefix_range
 from nodelease.store.reservations import count_earlier_bytes, get_reservation_prefix
 
 COMMIT_POLL_INTERVAL_S = 0.1
+EARLIER_RESERVATION_TIMEOUT_S = 3 * READING_LAG_S
 
 
 class SpaceReservations:
@@ -61,9 +62,23 @@ class SpaceReservations:
         self._start_task(hold_reservation())
         try:
             await is_stored.wait()
-            earlier_byte_count = await count_earlier_bytes(self._client, key, self._prefix)
-            usage.read_fraction = await self._client.get_usage_fraction()  # It has those that have ended.
-            yield earlier_byte_count / usage.quota_bytes
+            yield await self._read_earlier_fraction(key, byte_count)
             is_appended = True
         finally:
             has_ended.set()
+
+    async def _read_earlier_fraction(self, key: str, byte_count: int) -> float:
+        """Wait for reservations that could cause a refusal: each may be refused, or be in the reading."""
+        usage, deadline_s = self._usage, read_clock_s() + EARLIER_RESERVATION_TIMEOUT_S
+        while True:
+            fraction = await count_earlier_bytes(self._client, key, self._prefix) / usage.quota_bytes
+            usage.read_fraction = await self._client.get_usage_fraction()  # It has those that have ended.
+            now_s = read_clock_s()
+            own_fraction = usage.predict_fraction(self._queue.count_uncommitted_bytes() + byte_count, now_s)
+            if (
+                not fraction
+                or own_fraction + fraction <= MAX_LARGE_SHARE_USAGE_FRACTION
+                or now_s > deadline_s
+            ):
+                return fraction
+            await asyncio.sleep(COMMIT_POLL_INTERVAL_S)
