@@ -22,7 +22,8 @@ The watchdog judges by an empty write, so the cause does not matter. Three repli
 A delay was not tested, because the kernel had neither `netem` nor `nfqueue`. A round trip just below the probe's timeout of 1 s is not detected, and
 misses short deadlines. A lower timeout would also fire when all disks are slow, where an election only adds to the outage.
 
-**Cost.** One Python process for each member, and two Raft entries a second. If all members need more than 1 s for a commit, the leadership rotates.
+**Cost.** One Python process for each member, and two Raft entries a second. If all members need more than 1 s for a commit, the leadership rotates,
+unless [their disks are the cause](bugs/watchdog-stops-store-with-slow-disks.md).
 A watchdog that is killed during a pause leaves its member stopped.
 
 **Wrong guess.** The first test passed without the watchdog. It sent the large write through a follower, whose proposal shares a connection with its

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import re
 import ssl
+from collections.abc import Iterable
 
 import aiohttp
 from aetcd import rpc
@@ -11,7 +12,7 @@ from aetcd import rpc
 from nodelease.config import SiteConfig, StoreMember
 from nodelease.protocol.errors import UnavailableError
 from nodelease.store.client import StoreClient
-from nodelease.store.credentials import find_credentials
+from nodelease.store.credentials import Credentials, find_credentials
 from nodelease.transport.tls import register_context
 
 CALL_TIMEOUT_S = 3.0
@@ -20,10 +21,7 @@ MEASUREMENT_S = 1.0
 _TOTAL_PATTERN = re.compile(rb"\netcd_disk_wal_fsync_duration_seconds_(?:sum|count) (\S+)")  # In this order.
 
 
-def create_metrics_session(config: SiteConfig, name: str) -> aiohttp.ClientSession:
-    """`name` selects the client certificate."""
-    credentials = find_credentials(config, name)
-
+def create_metrics_session(credentials: Credentials) -> aiohttp.ClientSession:
     def load_context() -> ssl.SSLContext:
         context = ssl.create_default_context(cafile=credentials.authority_path)
         context.load_cert_chain(credentials.certificate_path)
@@ -37,7 +35,7 @@ def create_metrics_session(config: SiteConfig, name: str) -> aiohttp.ClientSessi
 
 
 async def fetch_sync_totals(
-    session: aiohttp.ClientSession, config: SiteConfig
+    session: aiohttp.ClientSession, members: Iterable[StoreMember]
 ) -> dict[str, tuple[float, float]]:
     """Return the total duration and the count of the syncs of each member that responds."""
 
@@ -48,20 +46,22 @@ async def fetch_sync_totals(
             totals[member.name] = duration_s, sync_count
 
     totals: dict[str, tuple[float, float]] = {}
-    await asyncio.gather(*map(fetch_totals, config.store))
+    await asyncio.gather(*map(fetch_totals, members))
     return totals
 
 
 async def measure_sync_times(config: SiteConfig, name: str) -> dict[str, float]:
     """Return each member's mean during continuous commits, because a limit of IOPS hides on an idle disk."""
-    async with StoreClient(config, name) as client, create_metrics_session(config, name) as session:
-        first_totals = await fetch_sync_totals(session, config)
+    credentials = find_credentials(config, name)
+    async with StoreClient(config, name) as client, create_metrics_session(credentials) as session:
+        first_totals = await fetch_sync_totals(session, config.store)
         with contextlib.suppress(TimeoutError, UnavailableError):
             async with asyncio.timeout(MEASUREMENT_S):
                 while True:
                     await client.call("kv", "DeleteRange", rpc.DeleteRangeRequest(key=b"store/probe"))
+        last_totals = await fetch_sync_totals(session, config.store)
         return {
             member_name: (duration_s - first[0]) / (sync_count - first[1])
-            for member_name, (duration_s, sync_count) in (await fetch_sync_totals(session, config)).items()
+            for member_name, (duration_s, sync_count) in last_totals.items()
             if (first := first_totals.get(member_name)) and sync_count > first[1]
         }

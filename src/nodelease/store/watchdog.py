@@ -2,6 +2,7 @@
 
 etcd's own transfer cannot do that: it needs a follower that has received every entry. So a process beside
 etcd pauses it for a few election timeouts, which ends its heartbeats and loses nothing.
+It spares a leader with a slow disk: the others may be as slow, and would then never complete an election.
 """
 
 import asyncio
@@ -19,13 +20,14 @@ from nodelease.config import StoreMember
 from nodelease.linux import open_pidfd, signal_pidfd
 from nodelease.store.client import MemberChannel
 from nodelease.store.credentials import Credentials
+from nodelease.store.disk_metrics import create_metrics_session, fetch_sync_totals
 from nodelease.store.sidecars import start_sidecar
 
 PROBE_INTERVAL_S = 0.5
 MIN_PROBE_TIMEOUT_S = 1.0
-MAX_FAILED_PROBE_COUNT = 2  # In a row, so that no single stall of this machine counts.
 # In election timeouts. A follower campaigns after one to two.
 PROBE_TIMEOUT_FACTOR = PAUSE_FACTOR = 4
+MAX_SYNC_FACTOR = 0.5  # An election needs the syncs of the candidate and of a voter, one after the other.
 HOLD_DOWN_S = 10.0  # After a pause.
 
 _logger = logging.getLogger(__name__)
@@ -47,21 +49,43 @@ async def _is_stalled_leader(channel: MemberChannel, timeout_s: float) -> bool:
     return False
 
 
+async def _fetch_own_totals(member: StoreMember, credentials: Credentials) -> tuple[float, float] | None:
+    with contextlib.suppress(OSError):  # Which includes TimeoutError.
+        async with asyncio.timeout(PROBE_INTERVAL_S), create_metrics_session(credentials) as session:
+            return (await fetch_sync_totals(session, [member])).get(member.name)
+    return None
+
+
+async def _needs_pause(
+    channel: MemberChannel, credentials: Credentials, timeout_s: float, max_sync_s: float
+) -> bool:
+    """Two probes in a row must fail, so that no single stall of this machine counts."""
+    if not await _is_stalled_leader(channel, timeout_s):
+        return False
+    first_totals, _ = await asyncio.gather(
+        _fetch_own_totals(channel.member, credentials), asyncio.sleep(PROBE_INTERVAL_S)
+    )
+    if not await _is_stalled_leader(channel, timeout_s):
+        return False
+    if first_totals is None or (last_totals := await _fetch_own_totals(channel.member, credentials)) is None:
+        return True
+    duration_s, sync_count = (last - first for first, last in zip(first_totals, last_totals, strict=True))
+    return duration_s < sync_count * max_sync_s  # A leader syncs each probe, also one that it cannot commit.
+
+
 async def _watch_commits(
     pidfd: int, member: StoreMember, credentials: Credentials, election_timeout_s: float
 ) -> None:
-    channel, failed_count = MemberChannel(member, credentials), 0
+    channel = MemberChannel(member, credentials)
     timeout_s = max(MIN_PROBE_TIMEOUT_S, PROBE_TIMEOUT_FACTOR * election_timeout_s)
     while True:
-        failed_count = failed_count + 1 if await _is_stalled_leader(channel, timeout_s) else 0
-        if failed_count == MAX_FAILED_PROBE_COUNT:
+        if await _needs_pause(channel, credentials, timeout_s, MAX_SYNC_FACTOR * election_timeout_s):
             _logger.warning("pausing the Raft leader, because its commits exceed timeout_s=%g", timeout_s)
             try:
                 signal_pidfd(pidfd, signal.SIGSTOP)
                 await asyncio.sleep(PAUSE_FACTOR * election_timeout_s)
             finally:
                 signal_pidfd(pidfd, signal.SIGCONT)
-            failed_count = 0
             await asyncio.sleep(HOLD_DOWN_S)
         await asyncio.sleep(PROBE_INTERVAL_S)
         with contextlib.suppress(OSError):

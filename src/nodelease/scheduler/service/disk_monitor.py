@@ -12,6 +12,7 @@ from nodelease.config import SiteConfig
 from nodelease.protocol.clock import read_clock_s
 from nodelease.scheduler.leadership.disks import MIN_SLOW_SYNC_S, DiskComparison, SyncTotals
 from nodelease.store.client import StoreClient
+from nodelease.store.credentials import find_credentials
 from nodelease.store.disk_metrics import create_metrics_session, fetch_sync_totals
 
 SAMPLE_INTERVAL_S = 0.5  # While commits are slow.
@@ -33,7 +34,7 @@ class DiskMonitor:
         """Only the leader samples. `get_commit_s` returns the duration of its latest commit."""
         if len(self._config.store) == 1:
             return
-        async with create_metrics_session(self._config, self._name) as session:
+        async with create_metrics_session(find_credentials(self._config, self._name)) as session:
             sampled_at_s = -math.inf
             while True:
                 await asyncio.sleep(SAMPLE_INTERVAL_S)
@@ -43,7 +44,7 @@ class DiskMonitor:
                         self.comparison.record_totals({})
                 elif is_due or get_commit_s() > MIN_SLOW_SYNC_S:
                     sampled_at_s = read_clock_s()
-                    totals = await fetch_sync_totals(session, self._config)
+                    totals = await fetch_sync_totals(session, self._config.store)
                     self.comparison.record_totals({name: SyncTotals(*each) for name, each in totals.items()})
                     if self.comparison.list_slow_members():
                         await self._move_leadership()
