@@ -12,6 +12,7 @@ import pytest
 from nodelease import Client
 from nodelease.client.config import load_client_config
 from nodelease.client.transport import get_address
+from nodelease.protocol.attempts import WARNED_STEPS_SIGNAL
 from nodelease.protocol.errors import InvalidInputError
 from nodelease.verify.waiting import wait_until
 from tests.launch.support import (
@@ -134,6 +135,13 @@ wait; wait
 """
     job, log = run_script(client, text, walltime_s=600)
     assert (job.state, log.split()) == (expected_state, expected_lines)
+
+
+@pytest.mark.release
+def test_warning_with_the_runners_own_signal_number_interrupts_the_script(client):
+    text = f"#!/bin/bash\n#SBATCH --signal={WARNED_STEPS_SIGNAL}@590\nsrun sleep 600\ntrue\n"
+    job, _ = run_script(client, text, walltime_s=600)
+    assert job.state == "interrupted"
 
 
 def test_script_is_read_at_its_submission(client):

@@ -129,5 +129,6 @@ def _supervise_script(argv: list[str], directory: Path, step_signal_number: int)
                     os.kill(pid, signal_number)
     exit_code = os.waitstatus_to_exitcode(status[1])
     if has_warned_steps and exit_code == 0:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, {WARNED_STEPS_SIGNAL})  # It may be `step_signal_number`.
         signal.raise_signal(WARNED_STEPS_SIGNAL)
     return 128 - exit_code if exit_code < 0 else exit_code
