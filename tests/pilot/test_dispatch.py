@@ -361,6 +361,10 @@ def test_node_whose_maintenance_admits_no_task_does_not_meet_the_demand():
     harness.submit(create_task(200, estimate_s=200))
     harness.run_for(10)
     assert (len(harness.starts), harness.pilot.core.negotiator.workload.get_node_demand(math.inf)) == (0, 2)
+    assert harness.list_messages(Renew)[-1].unfit_window_time_s == harness.grants["n0"].end_time_s
+    harness.submit(create_task(20, estimate_s=20, priority=1))
+    harness.run_for(5)
+    assert (len(harness.starts), harness.list_messages(Renew)[-1].unfit_window_time_s) == (1, None)
 
 
 def test_new_holder_starts_a_task_that_can_only_end_in_a_notice_period():

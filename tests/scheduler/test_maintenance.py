@@ -2,6 +2,7 @@
 
 import pytest
 
+from nodelease.protocol.allocation import Renew
 from nodelease.protocol.errors import ConflictError, InvalidInputError, NotFoundError, RefusedError
 from nodelease.protocol.maintenance import MaintenanceSpec
 from nodelease.protocol.resources import NodeSelection, ReservationSpec
@@ -201,6 +202,25 @@ def test_node_that_is_removed_and_joins_again_keeps_its_window():
     cluster.connect_agent("n00")
     cluster.advance_time(5)
     assert cluster.view.find_node("n00").state == "drained"
+
+
+@pytest.mark.parametrize("has_donor", [False, True])
+def test_pilot_grows_only_by_nodes_whose_window_may_admit_a_waiting_task(has_donor):
+    cluster = Cluster(8, reclaim_grace_s=3)
+    create_window(cluster, 1000, 500, list(cluster.agents)[:-2])
+    cluster.start_pilot("a", 1, demand=1, max_nodes=8)
+    [grant] = cluster.allocations["a"].nodes
+    assert grant.has_maintenance
+    if has_donor:
+        cluster.start_pilot("b", 1, max_nodes=8)
+        cluster.advance_time(5)
+        assert len(cluster.list_nodes_of("pilot:b")) == 7
+    cluster.send_as_pilot("a", Renew(0.0, 4, unfit_window_time_s=grant.end_time_s))
+    cluster.advance_time(100)
+    assert {grant.node} < set(cluster.list_nodes_of("pilot:a")) <= {grant.node, "n06", "n07"}
+    cluster.send_as_pilot("a", Renew(0.0, 4))
+    cluster.advance_time(100)
+    assert len(cluster.list_nodes_of("pilot:a")) == 4
 
 
 def test_invalid_windows_are_rejected():

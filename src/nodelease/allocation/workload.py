@@ -19,6 +19,7 @@ class Progress(NamedTuple):
     killed_worker_count: int = 0
     has_succeeded: bool = False
     preempted_slot_s: float = 0.0
+    unfit_window_time_s: float | None = None
 
 
 class NodeRelease(NamedTuple):

@@ -88,6 +88,8 @@ class Renew(Message):
     unattached_nodes: list[str] = []
     has_succeeded: bool = False  # As `WorkerPoolSpec.until_success` defines it.
     preempted_slot_s: FiniteFloat = 0.0  # The part of `killed_slot_s` that its own tasks have caused.
+    # A node whose maintenance window starts by this cluster time admits none of the waiting tasks.
+    unfit_window_time_s: FiniteFloat | None = None
 
     def __post_init__(self) -> None:
         self.wait_reason = truncate_text(self.wait_reason)

@@ -135,6 +135,7 @@ class Pilot:
     # Its demand:
     desired_node_count: int = 0
     required_sizes: frozenset[NodeSize] = frozenset()
+    unfit_window_time_s: float = -math.inf  # As in `Renew`.
     next_reclaim_time_s: float = -math.inf  # No task is killed for its backlog until then.
     backlog_time_s: float = math.inf  # Since when `desired_node_count` has exceeded its nodes.
     # Its offers:

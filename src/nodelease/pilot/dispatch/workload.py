@@ -36,7 +36,8 @@ class TaskWorkload:
         self._refill_s = 0.0
         self._wait_reason = (-math.inf, "")  # With the time at which it was found.
         self._unfit_since_s: dict[str, float] = {}  # By node.
-        self._expiring_node_count = 0  # Of the idle nodes whose maintenance precedes each waiting task's end.
+        # Of each idle node whose maintenance window precedes each waiting task's end.
+        self._unfit_window_times_s: list[float] = []
         self._full_node_count: int | None = None  # Counted once per renewal, because that reads every node.
         self._timeouts = timeouts
         self._unadopted_count = 0  # Of the nodes of an earlier incarnation that have not answered this one.
@@ -65,7 +66,7 @@ class TaskWorkload:
             waiting_node_count = oversized_count
         # Both sides subtract the held nodes from the demand, also those that `min_nodes` keeps unused.
         demand = math.ceil(node_count) + (
-            len(self._unfit_since_s) + self._expiring_node_count if node_count else 0
+            len(self._unfit_since_s) + len(self._unfit_window_times_s) if node_count else 0
         )
         if waiting_node_count and self._full_node_count is not None:
             full_node_count = min(self._full_node_count, len(self._dispatcher.granted_sessions))
@@ -153,7 +154,7 @@ class TaskWorkload:
             each for each in dispatcher.capacities if not is_useful_size(each, required_sizes)
         }
         earlier_unfit_since_s, self._unfit_since_s = self._unfit_since_s, {}
-        self._full_node_count, self._expiring_node_count = self._count_full_nodes(), 0
+        self._full_node_count, self._unfit_window_times_s = self._count_full_nodes(), []
         is_adoption_progressing = self._is_adoption_progressing(now_s)
         for node, session in dispatcher.granted_sessions.items():
             if session.has_unknown_attempts and is_adoption_progressing:
@@ -169,8 +170,13 @@ class TaskWorkload:
                 self._unfit_since_s[node] = earlier_unfit_since_s.get(node, now_s)
                 if now_s - self._unfit_since_s[node] >= UNFIT_RELEASE_S:
                     releases.append(NodeRelease(node, "idle"))
-            elif session.grant and session.grant.has_maintenance:
-                self._expiring_node_count += self._is_too_short_for_backlog(session, now_s)
+            elif (
+                (grant := session.grant)
+                and grant.has_maintenance
+                and grant.reclaim_time_s is None
+                and self._is_too_short_for_backlog(session, now_s)
+            ):
+                self._unfit_window_times_s.append(grant.end_time_s)
         return releases
 
     def _is_too_short_for_backlog(self, session: Session, now_s: float) -> bool:
@@ -196,4 +202,5 @@ class TaskWorkload:
             queue.worker_slot_s,
             queue.killed_worker_count,
             preempted_slot_s=queue.preempted_slot_s,
+            unfit_window_time_s=max(self._unfit_window_times_s, default=None),
         )

@@ -365,6 +365,10 @@ def _apply_demand(ledger: Ledger, pilot: Pilot, renew: Renew) -> None:
         pilot.declined_kinds.clear()
     if (node_count, sizes, backlog_time_s) != (previous_count, pilot.required_sizes, pilot.backlog_time_s):
         ledger.request_queue_plan()
+    window_time_s = -math.inf if renew.unfit_window_time_s is None else renew.unfit_window_time_s
+    if window_time_s != pilot.unfit_window_time_s:
+        pilot.unfit_window_time_s = window_time_s
+        ledger.request_queue_plan()
     pilot.desired_node_count, pilot.required_sizes = renew.desired_node_count, sizes
     pilot.backlog_time_s = backlog_time_s
 

@@ -68,6 +68,7 @@ class Demand:
     last_reclaim_time_s: float = math.inf  # After it, no node could be emptied before the cutoff.
     min_leave_time_s: float = -math.inf  # Its nodes remain in the cluster until this time,
     min_lifetime_s: float = 0.0  # and for this long after its handoff has started.
+    unfit_window_time_s: float = -math.inf  # No maintenance window of its nodes starts by this time.
     acquisition_time_s: float = -math.inf  # Until then, the batch system can free nodes for it.
     is_immediate: bool = False
     is_held: bool = False  # It gets no node yet: its batch script is not accepted, or its pilot has no host.
@@ -211,12 +212,18 @@ def create_reservation_demand(config: SiteConfig, record: ReservationRecord) -> 
 
 def create_growth_demand(pilot: Pilot) -> Demand:
     return _create_growth_demand(
-        pilot.name, frozenset(pilot.record.spec.labels.items()), pilot.required_sizes
+        pilot.name,
+        frozenset(pilot.record.spec.labels.items()),
+        pilot.required_sizes,
+        pilot.unfit_window_time_s,
     )
 
 
 @functools.lru_cache(maxsize=4096)  # A plan needs each pilot's several times.
 def _create_growth_demand(
-    name: str, labels: frozenset[tuple[str, str]], sizes: frozenset[NodeSize]
+    name: str, labels: frozenset[tuple[str, str]], sizes: frozenset[NodeSize], unfit_window_time_s: float
 ) -> Demand:
-    return Demand(f"growth:{name}", "growth", constraints=Constraints(labels, task_sizes=sizes))
+    constraints = Constraints(labels, task_sizes=sizes)
+    return Demand(
+        f"growth:{name}", "growth", constraints=constraints, unfit_window_time_s=unfit_window_time_s
+    )

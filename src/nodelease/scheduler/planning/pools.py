@@ -67,7 +67,13 @@ class Partition(dict[NodeKind, Pool]):
         """Return those of `pools`, of any health, that suit a handoff of `demand` from `start_time_s`."""
         index = self.constraints[demand.constraints]
         min_leave_time_s = max(demand.min_leave_time_s, start_time_s + demand.min_lifetime_s)
-        return [pool for pool in pools if pool.matches[index] and pool.leave_time_s >= min_leave_time_s]
+        return [
+            pool
+            for pool in pools
+            if pool.matches[index]
+            and pool.leave_time_s >= min_leave_time_s
+            and not (pool.windows and pool.maintenance_time_s <= demand.unfit_window_time_s)
+        ]
 
     def split_by_label(self, demand: Demand, counts: Mapping[Pool, int]) -> list[PoolCounts]:
         """Return the alternatives among which `demand` chooses: one for each value of its `same_label`."""
