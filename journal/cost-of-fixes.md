@@ -22,3 +22,19 @@ Release 0.5.0 (`8a3f7a1e`) was measured in the same way, on another machine. All
 | CPU time of the init for each task | 382 to 534 µs | 645 to 683 µs |
 
 By the medians of the runs, a request takes 22% longer and throughput is 8% lower. The host was busy during the first pair of runs.
+
+## The fixes after `c251ae6c`
+
+`storm.py --static --count 30 --warm-up 0.3` took 300 of 1,000 real agents on an otherwise idle machine of 32 cores, three times each and alternately. All gates passed.
+
+| Measurement | `c251ae6c` | `c9a0d361` |
+| --- | --- | --- |
+| Start latency, median | 0.237, 0.229, 0.212 s | 0.237, 0.254, 0.213 s |
+| The slowest request | 0.307, 0.490, 0.278 s | 0.363, 0.516, 0.262 s |
+| Regrowth, median | 0.252, 0.343, 0.359 s | 0.275, 0.380, 0.385 s |
+| The slowest regrowth | 0.917, 0.492, 0.550 s | 0.508, 2.088, 0.495 s |
+| Nodes emptied for nobody | 0, 2, 0 | 0, 1, 0 |
+| The host's CPU time | 933, 839, 852 s | 809, 899, 863 s |
+| The time that the cores waited for the host's | 39, 48, 21 s | 25, 77, 17 s |
+
+The start is unchanged within the noise. The regrowth took 7 to 11% longer in each pair, which is less than its range, and was not traced.

@@ -232,7 +232,8 @@ class UrgentRecord(Struct, omit_defaults=True):
     clock_id: int = 0  # Of the cluster time from which the deadline counts.
     lost_slot_s: dict[str, float] = {}  # By pilot.
     unmeasured_node_count: int = 0  # Fenced for this request, and not in `lost_slot_s` yet.
-    unconfirmed_start_count: int = 0  # Of the `killed` ranks, those whose node never reported a start.
+    # Of the `killed` ranks, those whose node never reported a start. If all were lost before that, all.
+    unconfirmed_start_count: int = 0
     # The nodes that it was granted from reservations that are scarcer than its own. None means up to all.
     scarce_node_count: int | None = None
     checks_program: bool = False
