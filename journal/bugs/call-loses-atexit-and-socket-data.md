@@ -9,8 +9,8 @@
 - **Rejected:** Counting every handler: `logging`, `weakref.finalize`, h5py, Matplotlib, Zarr and fsspec each register one, so
   hardly any worker would be reused. Running the handlers in a forked child after each call would write the earlier rows again.
   Failing on an open socket would refuse every cached connection.
-- **Cost:** A module with such a handler starts a worker for each call, unless an initializer imports it. The handlers of the
-  standard library, of an installed package's import and of an initializer still never run in a reused worker. Nothing shows from
+- **Cost:** A call that registers a handler needs a new worker afterwards. The handlers of the
+  standard library, of [an import](worker-runs-cleanup-after-each-call.md) and of an initializer still never run in a reused worker. Nothing shows from
   outside whether one holds data, and running it is the only test. A buffer above a socket's file, such as a compressor's or a C
   library's, is not seen.
 - **Tests:** `tests/functions/test_worker_exit.py`, and `test_buffer_of_a_socket_is_flushed` in

@@ -6,7 +6,6 @@ import io
 import logging
 import os
 import signal
-import site
 import sys
 import threading
 from collections.abc import Callable
@@ -16,8 +15,6 @@ from typing import Any, NoReturn
 from nodelease.variable_origins import find_importing_frame
 
 EXIT_TIMEOUT_S = 30.0
-
-_PACKAGE_PREFIXES = tuple(f"{path}/" for path in (*site.getsitepackages(), site.getusersitepackages()))
 
 
 def stop_progress_monitors() -> None:
@@ -44,7 +41,7 @@ class WorkerExit:
             register(handler, *args, **kwargs)
             # The handler of a thread, such as tqdm's, matters only while that runs.
             is_of_thread = isinstance(getattr(handler, "__self__", None), threading.Thread)
-            if not is_of_thread and not _is_library_setup(sys._getframe(1)):
+            if not is_of_thread and not _is_setup(sys._getframe(1)):
                 self.pending_handlers.append(handler)
             return handler
 
@@ -93,17 +90,13 @@ class WorkerExit:
         _replace_standard_streams()
 
 
-def _is_library_setup(frame: FrameType) -> bool:
-    """Return whether `frame` is of the standard library, or of an installed package's import.
+def _is_setup(frame: FrameType) -> bool:
+    """Return whether `frame` is of the standard library, or of an import.
 
-    Many register a handler that only frees resources, and would end the worker after every call.
+    Such a handler usually frees resources, which the caller and the other workers may share.
     """
-    if str(frame.f_globals.get("__name__")).partition(".")[0] in sys.stdlib_module_names:
-        return True
-    module_frame = find_importing_frame(frame)
-    return module_frame is not None and module_frame.f_code.co_filename.startswith(
-        (*_PACKAGE_PREFIXES, "<frozen ")
-    )
+    is_standard = str(frame.f_globals.get("__name__")).partition(".")[0] in sys.stdlib_module_names
+    return is_standard or find_importing_frame(frame) is not None
 
 
 def _replace_standard_streams() -> None:
