@@ -34,7 +34,7 @@ def run_calls(users, body_bytes=0):
 
     async def run_call(queue, index):
         await queue.wait_for_admission(users[index], body_bytes, lambda: asyncio.sleep(0))
-        await queue.run_call(run_query(index))
+        await queue.run_call(users[index], run_query(index))
 
     async def run_all():
         queue = AdmissionQueue()
@@ -62,6 +62,14 @@ def test_calls_get_their_cpu_share_in_order_and_the_excess_is_rejected():
 def test_flood_of_one_user_neither_rejects_nor_queues_the_call_of_another():
     started_indexes, _ = run_calls(["alice"] * 200 + ["bob"])
     assert started_indexes.index(200) <= 2
+
+
+def test_user_waits_for_the_whole_cost_of_calls_above_the_maximum_delay(monkeypatch):
+    monkeypatch.setattr(admission, "MAX_DELAY_S", 0.0)
+    started_at_s = time.monotonic()
+    started_indexes, _ = run_calls(["alice"] * 10 + ["bob"])
+    assert time.monotonic() - started_at_s >= 9 * COST_S / admission.CPU_SHARE
+    assert started_indexes.index(10) <= 1
 
 
 def test_waiting_bodies_of_one_user_are_bounded():

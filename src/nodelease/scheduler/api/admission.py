@@ -17,7 +17,8 @@ from nodelease.scheduler.pacing import SLICE_S
 CPU_SHARE = 0.25
 BURST_S = 0.2  # After an idle period, calls run without a delay until they have used the share of this time.
 FIXED_COST_S = 0.0003  # TLS, parsing and the commit, which happen outside the measured call.
-MAX_DELAY_S = 0.25  # After one call, so that a garbage collection inside it does not stall the others.
+# After one call, so that a garbage collection inside it does not stall other users. Its own waits in full.
+MAX_DELAY_S = 0.25
 MAX_WAITING_CALL_COUNT = 2048  # Of one user, as is the next.
 MAX_WAITING_BODY_BYTES = 64 * 2**20
 USER_BURST_S = 0.4  # Like `BURST_S`, for the calls of one user that bypass the queue.
@@ -40,7 +41,8 @@ class AdmissionQueue:
         self._lock = asyncio.Lock()  # At most one call of each user waits for it.
         self._user_queues: dict[str, _UserQueue] = {}
         self._next_start_s = 0.0
-        self._next_bypass_times_s: dict[str, float] = {}  # By user.
+        self._next_bypass_times_s: dict[str, float] = {}  # By user, as is the next.
+        self._next_turn_times_s: dict[str, float] = {}  # After a call whose delay exceeds `MAX_DELAY_S`.
 
     def can_bypass(self, user: str) -> bool:
         """Return whether the charges of `user` are within a `CPU_SHARE` of their own."""
@@ -51,7 +53,7 @@ class AdmissionQueue:
         times_s = self._next_bypass_times_s
         times_s[user] = _add_cost(times_s.get(user, 0.0), cost_s, USER_BURST_S)
         if is_queued:
-            self._charge_cost(cost_s)
+            self._charge_call(user, cost_s)
 
     async def wait_for_admission(
         self, user: str, body_bytes: int, receive_body: Callable[[], Awaitable[object]] | None
@@ -77,6 +79,8 @@ class AdmissionQueue:
             if receive_body is not None:
                 await receive_body()
             async with queue.lock:
+                if (delay_s := self._next_turn_times_s.get(user, 0.0) - time.monotonic()) > 0:
+                    await asyncio.sleep(delay_s)
                 await self._wait_for_share()
                 yield
         finally:
@@ -102,7 +106,7 @@ class AdmissionQueue:
                 started_at_s = time.perf_counter()
         return values
 
-    async def run_call(self, call: Awaitable[ValueT]) -> ValueT:
+    async def run_call(self, user: str, call: Awaitable[ValueT]) -> ValueT:
         """Run an admitted call. One that suspends, such as a long poll, is charged only `FIXED_COST_S`."""
         self._charge_cost(FIXED_COST_S)
         is_suspended = asyncio.Event()
@@ -113,7 +117,12 @@ class AdmissionQueue:
         finally:
             callback.cancel()
             if not is_suspended.is_set():
-                self._charge_cost(time.thread_time() - started_at_s)
+                self._charge_call(user, time.thread_time() - started_at_s)
+
+    def _charge_call(self, user: str, cost_s: float) -> None:
+        self._charge_cost(cost_s)
+        if cost_s / CPU_SHARE > MAX_DELAY_S:
+            self._next_turn_times_s[user] = time.monotonic() + cost_s / CPU_SHARE - cost_s
 
     def _charge_cost(self, cost_s: float) -> None:
         self._next_start_s = _add_cost(self._next_start_s, cost_s, BURST_S)
@@ -135,4 +144,4 @@ class LightCallAdmission:
             return await handler(request)
         user = request[PRINCIPAL].user if PRINCIPAL in request else ""
         await self._queue.wait_for_admission(user, 0, None)
-        return await self._queue.run_call(handler(request))
+        return await self._queue.run_call(user, handler(request))

@@ -149,7 +149,7 @@ class Dispatcher:
                     if function not in routes.LONG_LISTS:
                         await turn.aclose()
                     operation = self._run_operation(call, context, is_queued=True)
-                    answer = await self._admission.run_call(operation)
+                    answer = await self._admission.run_call(user, operation)
         except (InvalidInputError, RefusedError):
             await leader.wait_for_commit()  # A deposed leader would reject the call by a stale state.
             raise
@@ -208,7 +208,7 @@ class Dispatcher:
                 self._guard_changes(call, leader),
             ):
                 lookup = routes.wait_for_endpoint(self._create_call(call, leader, open_call), timeout_s)
-                return Answer(origin=(await self._admission.run_call(lookup)).endpoint)
+                return Answer(origin=(await self._admission.run_call(call.principal.user, lookup)).endpoint)
         except NotFoundError:
             await leader.wait_for_commit()
             raise

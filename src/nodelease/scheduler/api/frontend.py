@@ -182,7 +182,7 @@ class Frontend:
             await self._admission.wait_for_admission(user, body_bytes, lambda: receive_body(request))
             if request.transport is None:
                 raise UnavailableError("the client disconnected while its call was waiting")
-            call = await self._admission.run_call(self._parse_call(endpoint, request))
+            call = await self._admission.run_call(user, self._parse_call(endpoint, request))
         return _create_http_response(await self._serve_call(call, request), request)
 
     async def _parse_call(self, endpoint: Endpoint, request: web.Request) -> ApiCall:
