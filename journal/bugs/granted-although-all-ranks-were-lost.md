@@ -17,3 +17,4 @@ One that followed a single kill of the leader, with a deadline of 30 s, is not e
 
 **A check was wrong.** The exhaustive search required `granted` after every start, also if the only agent had died with its report. The leader cannot tell that from a death
 just before the start, so the check demanded this bug. It now accepts `unavailable` in exactly that case, and also rejects `granted` without a start.
+A review narrowed it: a failover excuses `unavailable` only if no step that followed the start's report has committed.

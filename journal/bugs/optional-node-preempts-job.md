@@ -10,4 +10,5 @@
 each request with optional nodes, while a preemptible job runs. A request whose minimum needs a job still books its optional nodes on all
 jobs, because it would otherwise leave the emptied nodes of that job unused.
 
-**Test.** `test_optional_nodes_preempt_no_job` in `tests/scheduler/test_preemptible_jobs.py`.
+**Test.** `test_optional_nodes_preempt_no_job` in `tests/scheduler/test_preemptible_jobs.py`. The oracle still counted the jobs' nodes
+as available for optional nodes, which failed 1 of 600 fresh seeds (3073520455). It now does so only if the minimum needs a job.

@@ -84,6 +84,7 @@ class Cluster:
         self.schedule, self.now_s, self.situations = schedule, 0.0, set()
         self.urgent_boot_ids = {}  # By each node on which the urgent command has started.
         self.informed_scheduler = None  # The latest that has received a report of such a start.
+        self.is_start_confirmed = False  # Its next step has committed, so a client may have read `granted`.
         self.nodes = {f"n{index}": Node() for index in range(node_count)}
         self.links = {}
         self.scheduler, self.store, self.term = None, {}, 0
@@ -153,6 +154,7 @@ class Cluster:
         output.records += map(build_record, output.nodes)
         failover = self.choose_fault(("a commit",), FAILOVERS) if output.records else None
         if failover is None or failover.is_committed:
+            self.is_start_confirmed |= self.informed_scheduler is self.scheduler
             for key in output.deleted_keys:
                 self.store.pop(key, None)
             self.store.update((record.key, encode_record(record)) for record in output.records)
@@ -331,7 +333,7 @@ class Cluster:
             LedgerView(self.scheduler.ledger, 0.0).build_run(self.scheduler.get_run("urgent", "b")).status
         )
         is_started = "urgent:b starts" in self.situations
-        is_start_unknown = self.informed_scheduler is not self.scheduler and all(
+        is_start_unknown = not self.is_start_confirmed and all(
             self.nodes[name].boot_id != boot_id for name, boot_id in self.urgent_boot_ids.items()
         )
         expected_statuses = ["granted", *["unavailable"] * is_start_unknown]

@@ -15,7 +15,7 @@ from nodelease.scheduler.ownership.transitions import TRANSITIONS, FenceNode, Gr
 from nodelease.scheduler.records import CounterRecord
 from nodelease.scheduler.service import cluster_time
 from nodelease.scheduler.service.cluster_time import ClusterClock
-from nodelease.scheduler.views import LedgerView
+from nodelease.scheduler.views import LedgerView, get_urgent_status
 from tests.exhaustive.fence_model import FenceModel
 from tests.exhaustive.handoff_model import run_loan, run_reclaim
 from tests.exhaustive.search import search_faults, search_states
@@ -161,7 +161,20 @@ def enforce_walltimes_by_cluster_time(monkeypatch):
         return original(scheduler, now_s)
 
 
+def replace_status_of_lost_ranks(status):
+    def plant_bug(monkeypatch):
+        def get_status(run, *, is_due):
+            is_lost = "lost" in run.record.rank_states
+            return (status, None) if is_lost else get_urgent_status(run, is_due=is_due)
+
+        monkeypatch.setattr("nodelease.scheduler.views.get_urgent_status", get_status)
+
+    return plant_bug
+
+
 HANDOFF_BUGS = [
+    (replace_status_of_lost_ranks("granted"), run_reclaim, "start_deadline"),
+    (replace_status_of_lost_ranks("unavailable"), run_reclaim, "start_deadline"),
     (lose_the_epoch_counter, run_reclaim, "epoch_reuse"),
     (ignore_the_clock_id, run_reclaim, "start_deadline"),
     (ignore_the_clock_id, run_loan, "loan_return"),

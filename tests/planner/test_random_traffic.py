@@ -129,6 +129,7 @@ REGRESSION_SEEDS = {
     "growth_of_a_pilot_whose_end_starts_the_head": 1000000960,
     "immediate_request_after_a_reserved_one_on_scarce_nodes": 1000004894,
     "dry_run_after_a_reserved_request_on_scarce_nodes": 1000004904,
+    "optional_nodes_beside_a_preemptible_job": 3073520455,
 }
 
 

@@ -149,9 +149,14 @@ def test_follower_is_its_own_witness_after_a_new_clock_id():
 
 
 def test_witness_from_before_a_new_clock_id_verifies_nothing():
-    """Term 4 has not counted the outage, so the witness and a right wall clock agree on another time."""
-    outage = Outage(wall_clock_error_s=30.0)
-    outage.start_term(outage.clock, 4)
+    """Term 4 is 4 s ahead by its wall clock, so the witness and a right wall clock agree on a wrong time."""
+    outage = Outage(wall_clock_error_s=4.0)
+    outage.now_s += TRACKING_INTERVAL_S
+    leader = outage.create_clock("a", 0.0)
+    leader.start_term(Leadership(None, b"", outage.now_s, False))
+    outage.payload = leader.encode_heartbeat()
+    outage.clock.track_heartbeat(outage.payload)  # One observed change bounds the lag by 5 s.
+    assert outage.start_term(outage.clock, 4) == pytest.approx(4.0, abs=0.002)
     outage.now_s += 60.0
     outage.clock = outage.create_clock("c", 0.0)
     outage.connect_witness(3, 0.0)

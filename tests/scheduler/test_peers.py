@@ -183,7 +183,8 @@ def test_silence_of_a_gateway_is_not_that_of_its_ranks(link_silence_s, node_inde
     failover.greeted_names.remove(cluster.get_run(job_id).nodes[0])
     failover.run_steps(int(TIMEOUT_S) - 2, 1.0)
     link = Mock(agents={0: failover.connections[cluster.get_run(job_id).nodes[node_index]]})
-    failover.peers.record_link_silence(link, link_silence_s, link_silence_s)
+    for check_count in range(1, 7):
+        failover.peers.record_link_silence(link, link_silence_s * check_count / 6, link_silence_s / 6)
     failover.run_steps(4, 1.0)
     assert ("lost" in ledger.runs[f"job:{job_id}"].record.rank_states) == is_lost
     failover.run_steps(3, 1.0)

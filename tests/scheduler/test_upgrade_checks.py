@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from nodelease.config import SchedulerReplica
 from nodelease.protocol.coroutines import run_synchronously
 from nodelease.protocol.errors import RefusedError
+from nodelease.protocol.maintenance import MaintenanceSpec
 from nodelease.protocol.message import Command
 from nodelease.protocol.resources import JobSpec, PilotSpec, UrgentSpec
 from nodelease.scheduler.api.upgrade_checks import NEW_FIELDS, require_spec_features
@@ -15,6 +16,7 @@ from nodelease.scheduler.records import (
     FORMAT_VERSION,
     NODE_SET_VERSION,
     CounterRecord,
+    MaintenanceRecord,
     ShareRecord,
     encode_record,
 )
@@ -66,10 +68,10 @@ def test_spec_is_refused_only_for_a_daemon_that_it_involves(spec, roles, outdate
 class StoringLeader(PausedLeader):
     """It commits one step to `store`, and hears from no other replica."""
 
-    def __init__(self, store, term):
+    def __init__(self, store, term, uncounted_s=0.0):
         super().__init__()
         self._config, self._store = replace(self._config, scheduler=REPLICAS), store
-        self.clock.previous_time_s, self.clock.clock_id, self.clock.uncounted_s = 0.0, 0, 0.0
+        self.clock.previous_time_s, self.clock.clock_id, self.clock.uncounted_s = 0.0, 0, uncounted_s
         self._load_ledger(term, store.load())
 
     async def _write_changes(self, puts, deleted_keys, *_):
@@ -97,6 +99,16 @@ def test_next_leader_knows_that_the_upgrade_is_complete():
     leader.apply_format_versions(dict.fromkeys("bc", FORMAT_VERSION))
     leader.run_one_step()
     assert StoringLeader(store, 4).are_replicas_upgraded
+
+
+def test_leader_stores_the_calendar_shift_and_its_successor_does_not_repeat_it():
+    store, spec = Store(), MaintenanceSpec(name="m", nodes=["n00"], start_time=2000.0, duration_s=1000)
+    for record in (CounterRecord(sequence=1), MaintenanceRecord(spec, 2000.0, 3000.0)):
+        store.values[record.key] = encode_record(record)
+    for term in (2, 3):
+        (leader := StoringLeader(store, term, uncounted_s=100.0)).run_one_step()
+        [window] = (r for r in store.load().list_records(leader.codec) if isinstance(r, MaintenanceRecord))
+        assert (window.start_time_s, window.end_time_s) == (1900.0, 2900.0)
 
 
 def test_replica_that_reads_only_node_sets_gets_no_later_record():

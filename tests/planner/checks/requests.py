@@ -201,13 +201,25 @@ class RequestCheck(Check):
         state = self.state
         # A request with `min_nodes` may start with fewer nodes instead of waiting for a firm end.
         uses_firm_ends = node_count == request.min_node_count
-        if self._can_assign(
-            request, node_count, lambda r: self._list_fast_nodes(r, uses_firm_ends), has_slow=False
-        ):
+        spares_jobs = not uses_firm_ends and self._may_spare_jobs(request)
+
+        def can_assign_nodes(list_nodes, has_slow):
+            def list_takeable_nodes(r):
+                return [n for n in list_nodes(r) if not (r is request and spares_jobs and n.is_preemptible)]
+
+            return self._can_assign(request, node_count, list_takeable_nodes, has_slow=has_slow)
+
+        if can_assign_nodes(lambda r: self._list_fast_nodes(r, uses_firm_ends), has_slow=False):
             return True
         has_slow_nodes = any(node.is_slow for node in state.nodes.values())
-        return has_slow_nodes and self._can_assign(
-            request, node_count, self._list_timely_nodes, has_slow=True
+        return has_slow_nodes and can_assign_nodes(self._list_timely_nodes, has_slow=True)
+
+    def _may_spare_jobs(self, request):
+        """No job yields to a request whose `min_nodes` can be met without it."""
+        return request.min_node_count <= sum(
+            not node.is_preemptible
+            and not (node.is_firmly_held and node.agent.grant.end_by_s > request.deadline_s)
+            for node in request.matching_nodes
         )
 
     def _get_time_range(self, request):

@@ -46,7 +46,7 @@ class UrgentWorkCheck(Check):
             if not node.is_closed(state.now_s, duration_s)
         ]
         limits = compute_lower_limits(state, lambda node: node in nodes)
-        return can_assign([Demand(request.spec.nodes, group_nodes(nodes, request.spec))], limits)
+        return can_assign([Demand(request.min_node_count, group_nodes(nodes, request.spec))], limits)
 
     def handle_answer(self, entry):
         state = self.state
