@@ -86,7 +86,9 @@ class StoringLeader(PausedLeader):
 
 
 def test_new_cluster_waits_for_no_replica():
-    assert StoringLeader(Store(), 1).are_replicas_upgraded
+    leader = StoringLeader(Store(), 1)
+    assert leader.are_replicas_upgraded
+    assert leader.codec.node_sets.is_enabled
 
 
 def test_next_leader_knows_that_the_upgrade_is_complete():
@@ -98,7 +100,9 @@ def test_next_leader_knows_that_the_upgrade_is_complete():
     assert not leader.are_replicas_upgraded
     leader.apply_format_versions(dict.fromkeys("bc", FORMAT_VERSION))
     leader.run_one_step()
-    assert StoringLeader(store, 4).are_replicas_upgraded
+    leader = StoringLeader(store, 4)
+    assert leader.are_replicas_upgraded
+    assert leader.codec.node_sets.is_enabled
 
 
 def test_leader_stores_the_calendar_shift_and_its_successor_does_not_repeat_it():
