@@ -9,8 +9,10 @@ its account for 6 idle nodes.
 
 **Fix.** `Renew.unfit_window_time_s` states the latest of those windows. Offers and reclaims for the pilot's growth omit the nodes whose
 window starts by then. A cap on the raised demand would not do: nodes with a window are offered first, so the pilot would never reach
-another. The cost is one optional field. The unmet demand also counts as a backlog, so idle nodes are released after `idle_release_s`, and
-the pilot's own is then granted again.
+another. The cost is one optional field. The unmet demand counts as a backlog, so pilots release idle nodes after `idle_release_s`.
+
+The first attempt forgot the window with that release. Another pilot got the node, and the first one reclaimed it again, which killed a
+task in each round. The pilot now states the window until a waiting task fits before it.
 
 **Test.** `test_pilot_grows_only_by_nodes_whose_window_may_admit_a_waiting_task` in `tests/scheduler/test_maintenance.py`, and
 `test_node_whose_maintenance_admits_no_task_does_not_meet_the_demand` in `tests/pilot/test_dispatch.py`.

@@ -355,16 +355,21 @@ def test_node_before_a_maintenance_runs_only_tasks_that_end_in_time():
 
 def test_node_whose_maintenance_admits_no_task_does_not_meet_the_demand():
     harness = Harness(node_count=1, slots=1)
-    harness.grant(lifetime_s=100)
+    harness.grant(lifetime_s=190)
     harness.grants["n0"] = replace(harness.grants["n0"], has_maintenance=True)
     harness.publish_allocation()
     harness.submit(create_task(200, estimate_s=200))
     harness.run_for(10)
     assert (len(harness.starts), harness.pilot.core.negotiator.workload.get_node_demand(math.inf)) == (0, 2)
-    assert harness.list_messages(Renew)[-1].unfit_window_time_s == harness.grants["n0"].end_time_s
-    harness.submit(create_task(20, estimate_s=20, priority=1))
+    window_time_s = harness.grants.pop("n0").end_time_s
+    assert harness.list_messages(Renew)[-1].unfit_window_time_s == window_time_s
+    harness.publish_allocation()
     harness.run_for(5)
-    assert (len(harness.starts), harness.list_messages(Renew)[-1].unfit_window_time_s) == (1, None)
+    renew = harness.list_messages(Renew)[-1]
+    assert (renew.desired_node_count, renew.unfit_window_time_s) == (1, window_time_s)
+    harness.submit(create_task(130, estimate_s=130))  # It has the same shape, and a later rank.
+    harness.run_for(5)
+    assert harness.list_messages(Renew)[-1].unfit_window_time_s is None
 
 
 def test_new_holder_starts_a_task_that_can_only_end_in_a_notice_period():

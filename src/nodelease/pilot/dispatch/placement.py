@@ -271,6 +271,14 @@ class Placement:
             return sorted(candidates, key=lambda item: (item[0][0], -(item[1].estimate_exponent or 0)))
         return candidates
 
+    def _compute_slack_s(self, grant: NodeGrant, duration_s: float, cluster_time_s: float) -> float:
+        return grant.end_time_s - self._return_margin_s - (cluster_time_s + duration_s + LAUNCH_OVERHEAD_S)
+
+    def ends_before_notice(self, grant: NodeGrant, task_id: int, cluster_time_s: float) -> bool:
+        """The notice is that of the end of `grant`, which the pilot need not have any more."""
+        duration_s, _ = self._queue.predict_duration(task_id)
+        return self._compute_slack_s(grant, duration_s, cluster_time_s) >= self.loan_notice_s
+
     def ends_in_time(self, session: Session, task_id: int, now_s: float, clock_offset_s: float) -> bool:
         grant = session.grant
         if grant is None:
@@ -280,7 +288,7 @@ class Placement:
             return True
         duration_s, is_reliable = self._queue.predict_duration(task_id)
         end_s = now_s + duration_s + LAUNCH_OVERHEAD_S
-        slack_s = grant.end_time_s - self._return_margin_s - end_s - clock_offset_s
+        slack_s = self._compute_slack_s(grant, duration_s, now_s + clock_offset_s)
         if has_near_end and slack_s < self.loan_notice_s:
             # Only an attempt corrects a learned prediction, so the longest lifetime admits any. It also
             # admits a task that ends in its notice period, which no other node would start.

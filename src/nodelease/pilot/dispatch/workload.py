@@ -2,18 +2,17 @@
 
 import math
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 
 from nodelease.allocation.negotiator import Negotiator
 from nodelease.allocation.workload import NodeRelease, Progress, is_useful_size
 from nodelease.config import Timeouts
 from nodelease.pilot.dispatch.dispatcher import Dispatcher
 from nodelease.pilot.dispatch.placement import LAUNCH_OVERHEAD_S
-from nodelease.pilot.dispatch.session import Session
 from nodelease.pilot.dispatch.wait_reasons import explain_backlog
 from nodelease.pilot.queue.entries import Capacity, Shape
 from nodelease.pilot.queue.node_sizes import list_minimal_sizes
-from nodelease.protocol.allocation import NodeCost, NodeLoss
+from nodelease.protocol.allocation import NodeCost, NodeGrant, NodeLoss
 from nodelease.protocol.node import NodeSize
 
 REFILL_QUANTILE = 0.1
@@ -36,8 +35,8 @@ class TaskWorkload:
         self._refill_s = 0.0
         self._wait_reason = (-math.inf, "")  # With the time at which it was found.
         self._unfit_since_s: dict[str, float] = {}  # By node.
-        # Of each idle node whose maintenance window precedes each waiting task's end.
-        self._unfit_window_times_s: list[float] = []
+        self._expiring_node_count = 0  # Of the idle nodes whose maintenance precedes each waiting task's end.
+        self._expiring_grant: NodeGrant | None = None  # The last of those to end, also after its release.
         self._full_node_count: int | None = None  # Counted once per renewal, because that reads every node.
         self._timeouts = timeouts
         self._unadopted_count = 0  # Of the nodes of an earlier incarnation that have not answered this one.
@@ -66,7 +65,7 @@ class TaskWorkload:
             waiting_node_count = oversized_count
         # Both sides subtract the held nodes from the demand, also those that `min_nodes` keeps unused.
         demand = math.ceil(node_count) + (
-            len(self._unfit_since_s) + len(self._unfit_window_times_s) if node_count else 0
+            len(self._unfit_since_s) + self._expiring_node_count if node_count else 0
         )
         if waiting_node_count and self._full_node_count is not None:
             full_node_count = min(self._full_node_count, len(self._dispatcher.granted_sessions))
@@ -154,7 +153,16 @@ class TaskWorkload:
             each for each in dispatcher.capacities if not is_useful_size(each, required_sizes)
         }
         earlier_unfit_since_s, self._unfit_since_s = self._unfit_since_s, {}
-        self._full_node_count, self._unfit_window_times_s = self._count_full_nodes(), []
+        self._full_node_count, self._expiring_node_count = self._count_full_nodes(), 0
+        find_task_id, cluster_time_s = cache(self._find_shortest_task_id), now_s + dispatcher.clock_offset_s
+
+        def is_too_short(grant: NodeGrant) -> bool:
+            if not grant.has_maintenance or (task_id := find_task_id()) is None:
+                return False
+            return not dispatcher.placement.ends_before_notice(grant, task_id, cluster_time_s)
+
+        if self._expiring_grant and not is_too_short(self._expiring_grant):
+            self._expiring_grant = None
         is_adoption_progressing = self._is_adoption_progressing(now_s)
         for node, session in dispatcher.granted_sessions.items():
             if session.has_unknown_attempts and is_adoption_progressing:
@@ -170,22 +178,21 @@ class TaskWorkload:
                 self._unfit_since_s[node] = earlier_unfit_since_s.get(node, now_s)
                 if now_s - self._unfit_since_s[node] >= UNFIT_RELEASE_S:
                     releases.append(NodeRelease(node, "idle"))
-            elif (
-                (grant := session.grant)
-                and grant.has_maintenance
-                and grant.reclaim_time_s is None
-                and self._is_too_short_for_backlog(session, now_s)
-            ):
-                self._unfit_window_times_s.append(grant.end_time_s)
+            elif (grant := session.grant) and is_too_short(grant):
+                self._expiring_node_count += 1
+                if self._expiring_grant is None or grant.end_time_s > self._expiring_grant.end_time_s:
+                    self._expiring_grant = grant
         return releases
 
-    def _is_too_short_for_backlog(self, session: Session, now_s: float) -> bool:
-        dispatcher = self._dispatcher
-        task_ids = [rank[2] for rank, _ in dispatcher.window.list_candidates()]
-        return bool(task_ids) and not any(
-            dispatcher.placement.ends_in_time(session, task_id, now_s, dispatcher.clock_offset_s)
-            for task_id in task_ids
-        )
+    def _find_shortest_task_id(self) -> int | None:
+        """Of the waiting tasks that the placement considers for a node."""
+        window = self._dispatcher.window
+        task_ids = [
+            rank[2]
+            for first, shape in window.list_candidates()
+            for rank in (first, *window.list_later_ranks(shape))
+        ]
+        return min(task_ids, key=lambda task_id: self._queue.predict_duration(task_id)[0], default=None)
 
     def get_progress(self) -> Progress:
         queue = self._queue
@@ -202,5 +209,5 @@ class TaskWorkload:
             queue.worker_slot_s,
             queue.killed_worker_count,
             preempted_slot_s=queue.preempted_slot_s,
-            unfit_window_time_s=max(self._unfit_window_times_s, default=None),
+            unfit_window_time_s=self._expiring_grant.end_time_s if self._expiring_grant else None,
         )
