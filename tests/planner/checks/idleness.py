@@ -37,7 +37,8 @@ class IdlenessCheck(Check):
             self._beneficiaries |= dict.fromkeys(event.nodes, event.detail.removeprefix("for "))
 
     def handle_revoke(self, node, revoke):
-        self._signal_times_s[self._beneficiaries.pop(node.name, "")] = self.state.now_s
+        if beneficiary := self._beneficiaries.pop(node.name, None):
+            self._signal_times_s[beneficiary] = self.state.now_s
 
     def handle_grant(self, node, grant):
         if not (grant.owner.startswith("urgent:") or node.is_urgent):
@@ -54,12 +55,11 @@ class IdlenessCheck(Check):
         pilots = [pilot for pilot in state.list_running_pilots() if self._needs_nodes(pilot)]
         if (pilots or state.queue) and (idle_nodes := self._list_unclaimed_nodes()):
             if pilots and (not state.queue or self._can_lend()):
-                nodes = self._exclude_kept_nodes(idle_nodes)
-                for node in self._exclude_scarce_nodes(nodes) if state.queue else nodes:
-                    if pilot := next((pilot for pilot in pilots if self._may_get(pilot, node)), None):
-                        conditions["idle_node", f"{node.name} is idle beside {pilot.entry.owner}"] = (
-                            IDLE_TIMEOUT_S
-                        )
+                nodes = self._exclude_scarce_nodes(idle_nodes) if state.queue else idle_nodes
+                recipients = {n: next((p for p in pilots if self._may_get(p, n)), None) for n in nodes}
+                for node in self._exclude_kept_nodes([node for node in nodes if recipients[node]]):
+                    detail = f"{node.name} is idle beside {recipients[node].entry.owner}"
+                    conditions["idle_node", detail] = IDLE_TIMEOUT_S
             for entry in state.queue:
                 if entry.kind == "job" and self._can_start(entry, idle_nodes):
                     conditions["idle_job", f"{entry.owner} fits on idle nodes"] = IDLE_TIMEOUT_S
@@ -144,11 +144,14 @@ class IdlenessCheck(Check):
         return nodes[: min(len(loans), missing_count)]
 
     def _exclude_kept_nodes(self, nodes):
-        """A queued entry keeps its empty nodes from the pilots for one grace after it has killed tasks."""
+        """A queued entry keeps at most as many nodes as it needs, for one grace after its last kill."""
         state = self.state
         min_time_s = state.now_s - state.config.policy.reclaim_grace_s
-        entries = [e for e in state.queue if self._signal_times_s.get(e.owner, -math.inf) > min_time_s]
-        return [node for node in nodes if not any(node in entry.matching_nodes for entry in entries)]
+        for entry in state.queue:
+            if self._signal_times_s.get(entry.owner, -math.inf) > min_time_s:
+                kept_nodes = [node for node in nodes if node in entry.matching_nodes][: entry.spec.nodes]
+                nodes = [node for node in nodes if node not in kept_nodes]
+        return nodes
 
     def _exclude_scarce_nodes(self, nodes):
         """A loan is firm, so it may break a reservation that only some nodes can serve."""
