@@ -15,4 +15,7 @@ A test of that fix found three further ways, each of which left requests `unavai
 - 9,900 jobs that repeated one reference 100 times made a step of 8 s. The limit now counts every reference of an open job, also a met one.
 - The release of 4,900 arrays parsed 1,001 ranges of each, and no leader committed it. It now parses only the limit.
 
+**Open.** 9,900 dependents with 3.8 kB of environment each made a step of 4.5 s and cost one term, in one run on a busy machine. Requests with deadlines
+of 10 s were still granted. The likely cause is that each record is written with its command; an expected failure in `test_ledger_codec.py` shows only that.
+
 **Tests.** `test_dependencies_are_parsed_only_at_the_submission_and_are_limited` and the two after it, in `tests/scheduler/test_dependencies.py`.

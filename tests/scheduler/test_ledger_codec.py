@@ -41,6 +41,19 @@ def test_large_command_is_written_once(is_new_term):
     assert encode_record(loaded) == encode_record(replace(create_record(LARGE_COMMAND), state="running"))
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a command of up to 4 KiB is in its run's record"
+)
+def test_release_of_many_jobs_writes_no_command_again():
+    store, codec = {}, LedgerCodec()
+    record = create_record(Command(("true",), environment={"DATA": "x" * 3800}))
+    records = [
+        replace(record, spec=replace(record.spec, id=f"j{index}"), urgent=None) for index in range(100)
+    ]
+    commit_changes(store, codec, records)
+    assert commit_changes(store, codec, [replace(each, state="queued") for each in records]) < 100 * 1000
+
+
 @pytest.mark.parametrize("is_new_term", [False, True])
 def test_record_of_any_size_is_read_back_and_leaves_no_key(is_new_term):
     store, codec = {}, LedgerCodec()
