@@ -220,9 +220,14 @@ def test_tasks_that_the_pilots_own_walltime_kills_are_charged():
     cluster = Cluster(1)
     cluster.start_pilot("a", 1, walltime_s=100, notice_s=10)
     cluster.advance_time(95)
+    epochs = list_epochs(cluster)
     report_killed_work(cluster, "a", 150.0)
+    lose_node(cluster, "n00")
+    report_losses(cluster, epochs, 150.0)
     cluster.advance_time(10)
-    assert list_charges(cluster)["pilot:a"].charged_node_s == pytest.approx(100)
+    charge = list_charges(cluster)["pilot:a"]
+    assert (charge.credited_node_s, charge.charged_node_s) == (0, charge.node_s)
+    assert charge.node_s == pytest.approx(100, abs=0.1)  # The node has been granted again.
 
 
 def test_tasks_that_the_pilots_own_tasks_preempt_are_charged():

@@ -47,6 +47,8 @@ def run_job(switch_path, switch_text):
         require_setup(submit_job(site, secret) == "refused", "the first job is accepted")
         switch_path.write_text(switch_text)
         account = submit_after_refresh(site, secret)
+        # A `useradd` on the machine replaces the file, which detaches this namespace's mount.
+        require_setup("imaging" in Path("/etc/group").read_text(), "/etc/group has been replaced")
         return Result(account == "refused", f"the job has {account=}")
 
 
