@@ -23,3 +23,13 @@
   attribute counts only directly on the global that holds its owner.
 - **Cost:** A new worker pickles the initializer's variables up to twice.
 - **Test:** The one after the one above.
+
+## A regression of the second fix
+
+- **Found by:** An independent test of that fix.
+- **Symptom:** A call replaced a class attribute that the initializer had filled as `cls.fields`, if its pickle omitted the contents.
+  One that it had only read as `self.detector` got the caller's later value.
+- **Cause:** A read counted only on the global name of the class.
+- **Fix:** It counts on each global and argument that is the class, a subclass or an instance of either. The arguments are those of
+  a function's first call. Another local variable still hides its owner.
+- **Test:** `test_worker_keeps_class_attributes_that_the_initializer_reads_through_an_instance_or_subclass`.

@@ -118,6 +118,42 @@ def test_aliases_equal_attribute_names_and_reused_ids_do_not_change_what_the_wor
     subprocess.run([sys.executable, "-c", ALIAS_SCRIPT], check=True, timeout=TIMEOUT_S)
 
 
+CLASS_ATTRIBUTE_SCRIPT = """
+from nodelease import Executor
+
+class Cache(dict):
+    def __reduce__(self):  # Its pickle shows no change.
+        return Cache, ()
+
+class Base:
+    by_class, by_self, by_global, unused = Cache(), Cache(), Cache(), 1
+
+    @classmethod
+    def load_class(cls):
+        cls.by_class["rows"] = 1
+
+    def load_instance(self, options):
+        self.by_self["rows"] = model.by_global["rows"] = options.unused
+        self.load_class()
+
+class Model(Base):
+    pass
+
+class Options:
+    unused = 2
+
+model = Model()
+with Executor("functions", initializer=model.load_instance, initargs=[Options()]) as executor:
+    Base.unused = 3
+    state = executor.submit(lambda: ([*map(len, (Base.by_class, Base.by_self, Base.by_global))], Base.unused))
+    assert state.result() == ([1, 1, 1], 3), state.result()
+"""
+
+
+def test_worker_keeps_class_attributes_that_the_initializer_reads_through_an_instance_or_subclass():
+    subprocess.run([sys.executable, "-c", CLASS_ATTRIBUTE_SCRIPT], check=True, timeout=TIMEOUT_S)
+
+
 def test_call_raises_the_error_of_the_initializer_and_the_next_call_repeats_it():
     def load_calibration():
         sys.calibration = Path("calibration").read_text()

@@ -24,6 +24,7 @@ from nodelease.functions.caller_state import decode_variable
 INITIALIZER_VARIABLE = "NODELEASE_INITIALIZER"  # The pickle of (function, args, {}), from `encode_variable`.
 
 _GLOBAL_OPERATIONS = {"LOAD_GLOBAL", "STORE_GLOBAL", "DELETE_GLOBAL", "LOAD_NAME"}
+_ATTRIBUTE_READS = {"LOAD_ATTR", "LOAD_METHOD"}
 _ATTRIBUTE_WRITES = {"STORE_ATTR", "DELETE_ATTR"}
 _MISSING = object()
 
@@ -108,24 +109,26 @@ class Initializer:
 
     def _trace_call(self, frame: FrameType, _event: str, _argument: object) -> None:
         if function := self._unused_functions.pop((id(frame.f_code), id(frame.f_globals)), None):
-            self._add_used_names(function.__code__, function.__globals__)
+            self._add_used_names(function.__code__, function.__globals__, frame.f_locals)
         if not self._unused_functions:  # Tracing slows the thread down.
             sys.settrace(None)
 
-    def _add_used_names(self, code: CodeType, namespace: dict[str, Any]) -> None:
-        instructions = [each for each in dis.get_instructions(code) if each.opcode in dis.hasname]
+    def _add_used_names(
+        self, code: CodeType, namespace: dict[str, Any], arguments: Mapping[str, Any]
+    ) -> None:
+        instructions = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
+        reads = [
+            (_find_loaded_value(first, namespace, arguments), second.argval)
+            for first, second in itertools.pairwise(instructions)
+            if second.opname in _ATTRIBUTE_READS
+        ]
         global_names = {each.argval for each in instructions if each.opname in _GLOBAL_OPERATIONS}
         written_names = {each.argval for each in instructions if each.opname in _ATTRIBUTE_WRITES}
         for key, scope in self._scopes.items():
             if scope is namespace or not isinstance(scope, dict):
                 initial = self._initial_values[key]
-                read_names = {  # `Settings.size`, but not `frame.size`.
-                    second.argval
-                    for first, second in itertools.pairwise(instructions)
-                    if first.opname in _GLOBAL_OPERATIONS
-                    and second.opname not in _GLOBAL_OPERATIONS
-                    and namespace.get(first.argval) is scope
-                }
+                # `Settings.size` and a method's `self.size`, but not `frame.size`.
+                read_names = {name for owner, name in reads if _has_attributes_of(owner, scope)}
                 names = global_names if scope is namespace else written_names | read_names
                 # The caller may redefine a function.
                 self._used_names[key].update(
@@ -133,7 +136,7 @@ class Initializer:
                 )
         for constant in code.co_consts:
             if isinstance(constant, CodeType):
-                self._add_used_names(constant, namespace)
+                self._add_used_names(constant, namespace, arguments)
 
     def _make_function(
         self, make: Any, code: CodeType, namespace: dict[str, Any], identity: str | None, *arguments: Any
@@ -162,6 +165,24 @@ class Initializer:
     def _omit_used_names(self, scope: object, values: dict[str, Any]) -> dict[str, Any]:
         used_names = self._used_names.get(id(scope), ())
         return {name: value for name, value in values.items() if name not in used_names}
+
+
+def _find_loaded_value(
+    instruction: dis.Instruction, namespace: dict[str, Any], arguments: Mapping[str, Any]
+) -> object:
+    """Return the global or argument that `instruction` loads last, or None."""
+    name = instruction.argval
+    if instruction.opname in _GLOBAL_OPERATIONS:
+        return namespace.get(name)
+    if "LOAD_FAST" in instruction.opname or instruction.opname == "LOAD_DEREF":
+        return arguments.get(name[-1] if isinstance(name, tuple) else name)  # Python 3.13 merges two loads.
+    return None
+
+
+def _has_attributes_of(owner: object, scope: object) -> bool:
+    """Return whether `owner` is `scope`, or an instance or a subclass of it."""
+    classes = getattr(owner, "__mro__", ()) if issubclass(type(owner), type) else type(owner).__mro__
+    return any(each is scope for each in (owner, *classes))
 
 
 def _compute_digest(value: object) -> bytes:
