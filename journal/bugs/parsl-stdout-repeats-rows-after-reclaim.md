@@ -23,3 +23,12 @@
 - **Rejected:** Passing the private path as the app's `stdout` changes each name that the app derives from it.
 - **Cost:** A reclaim fails such an app. A program that reads the file under a name that is not in the command still misses its own rows.
 - **Tests:** The two after the one above.
+
+## A regression of the second fix
+
+- **Found by:** An independent test of that fix.
+- **Symptom:** An app with `stdout="logs/a/out.txt"` that wrote `results/out.txt` raised after a reclaim, instead of running again.
+- **Cause:** The search of the command compared only the base name.
+- **Fix:** A literal directory before that name must be the file's, or have the same name. A bare name, or one after a variable,
+  still counts, because the command may change its directory.
+- **Test:** `test_only_a_path_that_may_be_the_stdout_makes_the_command_write_to_it`.

@@ -219,6 +219,20 @@ def test_command_that_names_its_stdout_reads_its_own_rows_and_is_not_repeated(cl
     assert Path("rows").read_text() == "former\nfirst\n"
 
 
+def test_only_a_path_that_may_be_the_stdout_makes_the_command_write_to_it(client):
+    Path("results").mkdir()
+    Path("alias").symlink_to("logs")
+    expected_texts = {
+        **dict.fromkeys((">results/rows", "--output=/absent/results/rows"), ""),
+        **dict.fromkeys(("logs/rows", "./rows", "alias/rows", '"$PWD"/rows'), "own\n"),
+    }
+    with parsl.load(create_executor_config()):
+        for word, expected_text in expected_texts.items():
+            assert run_script(f"true {word}; echo own; cat logs/row? >seen", stdout="logs/rows").result() == 0
+            assert (Path("seen").read_text(), Path("logs/rows").read_text()) == (expected_text, "own\n"), word
+            Path("logs/rows").write_text("")
+
+
 def test_stdout_of_mode_w_has_no_rows_of_a_killed_attempt(client):
     Path("rows").touch()
     with parsl.load(create_executor_config()):

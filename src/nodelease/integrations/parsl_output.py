@@ -71,10 +71,20 @@ def _is_named_by_command(path: str) -> bool:
     """Parsl has composed the command when it opens the streams, and passes it to no hook."""
     pattern = rf"(?<![\w.-]){re.escape(os.path.basename(path))}(?![\w.-])"
     return any(
-        re.search(pattern, frame.f_locals.get("executable") or "")
+        _may_be_directory_of(path, re.split(r"[\s<>=]", match.string[: match.start()])[-1])
         for frame, _ in traceback.walk_stack(sys._getframe())
         if frame.f_code.co_name == "remote_side_bash_executor"
+        for match in re.finditer(pattern, frame.f_locals.get("executable") or "")
     )
+
+
+def _may_be_directory_of(path: str, prefix: str) -> bool:
+    """`prefix` precedes the base name of `path` in a command, which may expand it or change the directory."""
+    if not re.fullmatch(r"[\w./-]*\w/", prefix):
+        return True
+    directory = os.path.dirname(os.path.abspath(path))
+    is_same_directory = os.path.realpath(prefix) == os.path.realpath(directory)
+    return is_same_directory or directory.endswith(os.path.basename(prefix[:-1]))
 
 
 def find_appended_path(specification: Any, working_directory: str) -> str | None:
