@@ -126,3 +126,9 @@ def test_interpreter_without_its_loader_is_reported(tmp_path):
 def test_working_directory_below_an_inaccessible_directory_is_reported(monkeypatch):
     monkeypatch.setattr("nodelease.program_lookup._read_mode", Mock(side_effect=PermissionError))
     assert "cannot enter" in explain_missing_program("/bin/true", "/private/work", "")
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the lookup skips only absent and forbidden entries")
+def test_lookup_skips_a_path_entry_that_gives_an_error(tmp_path):
+    (tmp_path / "loop").symlink_to("loop")
+    assert explain_missing_program("true", "/", f"{tmp_path}/loop:/bin") is None
