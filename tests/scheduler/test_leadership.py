@@ -359,3 +359,16 @@ def test_only_a_shared_loss_waits_for_the_confirmation_of_a_broken_path(
         if now_s >= broken_at_s and decision.compare_replicas(now_s):
             break
     assert now_s - broken_at_s == expected_delay_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a broken path needs no new call to the rival")
+def test_leader_resigns_for_no_replica_that_nobody_has_called_since_the_fault():
+    (decision := LeadershipDecision("a")).set_role("leader")
+    decision.start_measurement(0.0)
+    decision.finish_measurement(PeerCounts(10, 1))
+    decision.record_call("b", None)  # Before the fault.
+    for now_s, failure in ((0.0, None), (1.0, CallFailure("no connection", delays_client=True))):
+        calls = {"b": {"a": failure}, "c": {"a": failure}}
+        reports = {name: ReplicaReport(now_s, 10, 1, calls=calls[name], can_lead=True) for name in calls}
+        decision.record_reports(reports, now_s)
+    assert decision.compare_replicas(1.0) is None
