@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from tests.runner.suites import NESTED_OPTIONS
+
 PROGRAMS = ("sshd", "ssh", "atd", "useradd", "unshare", "ip")
 SETUP_SCRIPT = """
 mount -t tmpfs tmpfs "$0"
@@ -40,8 +42,7 @@ def test_logins_in_private_namespaces(tmp_path):
         "-m",
         "pytest",
         "--tb=short",
-        "-p",
-        "no:cacheprovider",
+        *NESTED_OPTIONS,
         Path(__file__).with_name("check_logins.py"),
     ]
     result = subprocess.run(

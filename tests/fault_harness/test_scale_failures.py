@@ -50,10 +50,11 @@ class Scenario:
         wait_until(
             lambda: self.client.get_pilot("borrower").task_counts.get("queued"), 60, "the borrower's backlog"
         )
-        # After each resume, the first job that fits needs every node, so the offer is a loan.
+        # After each resume, the first job that fits needs every node, so the offer is a loan. With equal
+        # priorities, the smallest job would keep its planned start, and leave nodes for ordinary growth.
         for index in range(OFFER_COUNT):
             node_count = NODE_COUNT - FLOODING_NODE_COUNT - index * OFFER_NODE_COUNT
-            self.client.submit_job(["true"], nodes=node_count, walltime_s=60)
+            self.client.submit_job(["true"], nodes=node_count, walltime_s=60, priority=-index)
 
     def wait_until_busy(self):
         self.workload.wait_until_busy(300, NODE_COUNT - FLOODING_NODE_COUNT - len(self._drained_nodes))

@@ -73,6 +73,7 @@ REGRESSION_SEEDS = {
     "windows_at_different_times_of_a_reservation": 1471001238,
     "minimum_moves_onto_a_reserved_node_in_a_window": 3138998792,
     "resize_waits_for_its_own_disconnected_node": 3000000476,
+    "preemptible_job_ends_before_the_deadline": 3034389177,
     "alternating_plans": 69185,
     "overbooked_reservation": 28360,
     "displaced_by_a_reservation": 24313,

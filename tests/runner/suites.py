@@ -9,6 +9,9 @@ SUITES = ("quick", "ci", "release")
 SLOW_PREFIXES = ("tests/reproductions/", "tests/peers/")
 RELEASE_PREFIXES = ("tests/fault_harness/", "tests/operations/")
 SLOW_TIMEOUT_S = 900  # A batch of seeds takes one minute on an idle core, and up to five on a shared one.
+# For a pytest that a test starts. One that deletes its numbered directory frees the number, and at its exit
+# removes the lock of the next one with that number, whose directory a third one then deletes.
+NESTED_OPTIONS = ("-p", "no:cacheprovider", "-o", "tmp_path_retention_policy=all")
 
 
 def find_suite(item):

@@ -10,6 +10,7 @@ from itertools import combinations
 import pytest
 
 from tests.documentation import ROOT
+from tests.runner.suites import NESTED_OPTIONS
 
 CONFIGURATION = """
 [pytest]
@@ -216,5 +217,5 @@ def test_record():
 @pytest.mark.release
 @pytest.mark.timeout(1800)
 def test_property_tests_pass_with_a_fresh_seed():
-    argv = [sys.executable, "-m", "pytest", "--suite=ci", "-n1", "-m", "hypothesis"]
+    argv = [sys.executable, "-m", "pytest", "--suite=ci", "-n1", "-m", "hypothesis", *NESTED_OPTIONS]
     subprocess.run([*argv, f"--seed={random.randrange(2**32)}"], cwd=ROOT, check=True)

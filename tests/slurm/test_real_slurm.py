@@ -9,6 +9,7 @@ import pytest
 
 from tests.documentation import ROOT
 from tests.guest import needs_guest, run_guest_checks
+from tests.runner.suites import NESTED_OPTIONS
 from tests.slurm.current_slurm import install_current_slurm, wrap_command
 
 CI_CHECKS = (
@@ -25,7 +26,7 @@ CHECKS = [
 
 def run_check(check, wrap=list):
     command = [sys.executable, "-m", "tests.slurm.private_slurm", sys.executable, "-m", "pytest"]
-    command += ["--suite", "ci", "-p", "no:cacheprovider", f"tests/slurm/{check}"]
+    command += ["--suite", "ci", *NESTED_OPTIONS, f"tests/slurm/{check}"]
     assert subprocess.run(wrap(command), cwd=ROOT).returncode == 0
 
 

@@ -217,8 +217,8 @@ class RequestCheck(Check):
     def _may_spare_jobs(self, request):
         """No job yields to a request whose `min_nodes` can be met without it."""
         return request.min_node_count <= sum(
-            not node.is_preemptible
-            and not (node.is_firmly_held and node.agent.grant.end_by_s > request.deadline_s)
+            not (node.is_preemptible or node.is_firmly_held)
+            or node.agent.grant.end_by_s <= request.deadline_s
             for node in request.matching_nodes
         )
 
