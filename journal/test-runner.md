@@ -94,3 +94,17 @@ three failures on 1,000 nodes. The source then got two fixes, for the first row 
 | A transfer through an unprivileged bridge repeated 12 tasks, where 10 are allowed. The gate passed | One node was emptied needlessly, as in the first run | Open, and not traced. It is too rare for a strict expected failure |
 | 1 of 2,000 fresh seeds of the oracle, 3138998792 | A reservation is accepted although a pilot's minimum keeps the only node outside a maintenance window | [Fixed](bugs/reservation-counts-node-that-a-minimum-keeps.md) |
 | 1 of 1,500 fresh seeds of the simulator, 2505146921 | An urgent resize replaced a lost node. It made a healthy node reclaimable as its surplus, and then the lost one too | Fixed: the lost nodes come first |
+
+## The release suite after the fixes by cause
+
+It ran whole at `cbf154ef` in 40 minutes on 32 cores, which other tests shared for most of that time. Of 441 tests, 399 passed, 32 failed as expected, and 10 failed.
+
+| Failure | Cause | State |
+| --- | --- | --- |
+| Faults without rest, in three of four clusters: 13 of 3,000 large requests were missed, and none of 2,198 in bursts. All gates passed | In 9, faults of the leader and of the store overlapped or followed each other. In 4, a node's mount hung as its rank was to start | Open, as known issues |
+| Short deadlines: 1 of 1,000 was `unavailable`. The gate passed | A granted node was paused while the request was open | Open, as a known issue |
+| `one_reachable_replica`: two resignations, and no miss | [The first successor was unreachable too](bugs/leader-resigns-for-unreachable-follower.md) | Open, as a known issue |
+| A lost service host stalled a call for 3.33 s, where 3 s are allowed | Not traced. 12 further runs took 2.14 to 2.32 s, and 12 with the source of `c251ae6c` 2.12 to 2.40 s | Open. It is too rare for a strict expected failure |
+| The three failures on 1,000 nodes: the storm had 26 victims instead of 25 | The test's smallest job keeps its planned start, as the manual says, so the borrower grew by nodes that were no loans | The jobs have priorities, and the test has passed once |
+| A check on a real Slurm lost its temporary directory | Inferred from pytest's source: nested runs reuse a directory's number, and the earlier one removes the later one's lock | Nested runs keep their directories |
+| 2 fresh seeds of the oracle, 3177859935 and 3034389177 | The oracle expected a job to yield for optional nodes. In the second, another preemptible job ended in time by itself | The oracle is corrected |
