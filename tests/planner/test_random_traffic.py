@@ -143,6 +143,7 @@ OPEN_SEEDS = {
     1471001458: "needless_delay",
     1472000257: "needless_delay",
     3471001290: "dry_run",
+    2000010014: "needless_preemption",
 }
 
 
