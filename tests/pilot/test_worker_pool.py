@@ -356,3 +356,16 @@ def test_walltime_does_not_excuse_a_worker_as_a_reclaim_does(is_reclaimed):
         harness.step()
         outcomes.add(pool.has_succeeded)
     assert (True in outcomes) == is_reclaimed
+
+
+def test_node_gets_no_second_worker_right_after_a_success(monkeypatch):
+    monkeypatch.setattr("nodelease.pilot.workers.pool.RECONCILE_INTERVAL_S", 10 * STEP_S)
+    harness = PoolHarness()
+    harness.pilot.unreachable_nodes.add("n1")
+    harness.grant()
+    harness.start_pool(command=("sleep", "0", "0"), until_success=True)
+    harness.run_for(1)
+    harness.pilot.unreachable_nodes.clear()
+    pool = harness.workload.pool
+    harness.run_until(lambda: pool.has_succeeded)
+    assert pool.success_counts == {"n0": 1, "n1": 1}

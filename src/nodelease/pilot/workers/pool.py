@@ -76,7 +76,7 @@ class WorkerPool:
         self._reclaim_flags: dict[int, bool] = {}
         self._ended_pool = ("", "")  # (id, reason)
         self._now_s = self._reconciled_at_s = now_s
-        self._grants_version = -1
+        self._reconciled_inputs = (-1, 0)
         self._is_walltime_ending = False
         if stored_spec is not None:
             self._adopt_tasks(stored_spec)
@@ -152,10 +152,13 @@ class WorkerPool:
             return
         if counts_silence:
             self.silence_s += min(elapsed_s, MAX_TICK_GAP_S)
-        grants_version = self._negotiator.grants_version
-        if now_s < self._reconciled_at_s + RECONCILE_INTERVAL_S and grants_version == self._grants_version:
+        # Until a success is counted, `_may_start` takes its node for vacant.
+        counts_successes = self.spec is not None and self.spec.until_success
+        success_count = self._dispatcher.queue.counts["succeeded"] if counts_successes else 0
+        inputs = self._negotiator.grants_version, success_count
+        if now_s < self._reconciled_at_s + RECONCILE_INTERVAL_S and inputs == self._reconciled_inputs:
             return
-        self._reconciled_at_s, self._grants_version = now_s, grants_version
+        self._reconciled_at_s, self._reconciled_inputs = now_s, inputs
         if (spec := self.spec) is not None:
             if spec.lease_s is None and not self._dispatcher.is_active:
                 self.end("the pilot has ended", keeps_notice=True)
